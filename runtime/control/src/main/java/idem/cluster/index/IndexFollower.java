@@ -9,9 +9,12 @@ import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
+import idem.engine.errors.Errors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,15 +87,24 @@ public final class IndexFollower implements AutoCloseable {
             exchange = new IndexExchange(index);
         }
         IndexExchange current = exchange;
-        var _ = loop.offload(() -> current.request(news.node()))
+        var _ = offload(() -> current.request(news.node()))
                 .thenCompose(request -> calls.send(news.leader().address(), request, Timeouts.SLOW_ANSWER)
-                        .thenCompose(reply -> loop.offload(() -> add(current, request, reply, news))))
+                        .thenCompose(reply -> offload(() -> add(current, request, reply, news))))
                 .whenCompleteAsync(
                         (lag, _) -> {
                             copied = lag == Lag.NONE ? news : null;
                             loop.after(lag == Lag.LARGE || lag == Lag.UNKNOWN ? Duration.ZERO : LEAST_GAP, this::look);
                         },
                         loop);
+    }
+
+    /** The next round tries again, whatever has failed. */
+    private <T> CompletableFuture<T> offload(Callable<T> work) {
+        return loop.offload(work).whenComplete((_, failure) -> {
+            if (failure != null && !(failure instanceof IOException)) {
+                Errors.report("this disk's index of results", failure);
+            }
+        });
     }
 
     /** A disk that is too full for what the leader has sent must still give up its deleted runs. */

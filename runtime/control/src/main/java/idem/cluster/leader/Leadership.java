@@ -59,6 +59,7 @@ import idem.cluster.time.RoundBatcher;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Principal;
+import idem.engine.errors.Errors;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -116,6 +117,8 @@ public final class Leadership implements BlobCatalogue {
     private final NodeReaper reaper;
     private final FallbackKeeper fallbacks;
     private final LayerLocations layers = new LayerLocations();
+    private Map<Long, RunShare> shares = Map.of();
+    private boolean hasErred;
 
     public Leadership(
             Leader self,
@@ -163,7 +166,10 @@ public final class Leadership implements BlobCatalogue {
                 calls,
                 replicas,
                 recovery,
-                queue.review(term.ledger(), replicas.addresses()),
+                Errors.orElse(
+                        "the leader's sharing of nodes",
+                        () -> queue.review(term.ledger(), replicas.addresses()),
+                        Map::of),
                 membership::publish);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
@@ -215,29 +221,42 @@ public final class Leadership implements BlobCatalogue {
         return term.voter().leadingTerm() != term.leader().term();
     }
 
-    /** Is called every few milliseconds, and whenever the ledger has changed. */
+    /** Is called every few milliseconds, and whenever the ledger has changed. An error in one step keeps no other from its turn. */
     public void tick() {
         clock.advanceTo(term.loop().nanoTime());
         Ledger ledger = term.ledger();
-        deletedBlobs.follow(ledger);
-        replicas.tick(ledger.roster());
-        Map<Long, RunShare> shares = queue.review(ledger, replicas.addresses());
-        registrar.tick(ledger, shares);
-        coordinators.tick(ledger, replicas.addresses(), shares, clock.millis());
-        confirmations.tick(ledger);
-        replicationCheck.tick(ledger.roster());
-        var _ = notes.read();
+        step("the leader's list of deleted blobs", () -> deletedBlobs.follow(ledger));
+        step("the leader's choice of voters", () -> replicas.tick(ledger.roster()));
+        step("the leader's sharing of nodes", () -> shares = queue.review(ledger, replicas.addresses()));
+        step("the leader's list of members", () -> registrar.tick(ledger, shares));
+        step(
+                "the leader's update of coordinators",
+                () -> coordinators.tick(ledger, replicas.addresses(), shares, clock.millis()));
+        step("the leader's confirmation of results", () -> confirmations.tick(ledger));
+        step("the leader's check of copies", () -> replicationCheck.tick(ledger.roster()));
+        step("the reading of the voters' notes", () -> {
+            var _ = notes.read();
+        });
         if (hasAskedAround() && !recovery.isUnderWay()) {
-            queue.tick(ledger);
-            oldOutcomes.tick(ledger, clock.millis());
-            rewirer.tick(ledger, clock.millis());
-            missingTwins.tick(ledger, clock.millis());
-            deletions.tick(ledger, clock.millis(), recovery);
+            step("the leader's queue", () -> queue.tick(ledger));
+            step("the leader's reading of old outcomes", () -> oldOutcomes.tick(ledger, clock.millis()));
+            step("the leader's rewiring of runs", () -> rewirer.tick(ledger, clock.millis()));
+            step("the leader's wiring of twins", () -> missingTwins.tick(ledger, clock.millis()));
+            step("the leader's deletion of runs", () -> deletions.tick(ledger, clock.millis(), recovery));
         }
-        runs.tick(ledger);
-        lateNodes.tick(ledger.roster(), clock.millis());
-        fallbacks.tick(ledger, clock.millis());
-        reaper.tick(ledger.roster(), clock.millis());
+        step("the leader's care of runs", () -> runs.tick(ledger));
+        step("the leader's call to late nodes", () -> lateNodes.tick(ledger.roster(), clock.millis()));
+        step("the leader's keeping of fallbacks", () -> fallbacks.tick(ledger, clock.millis()));
+        step("the leader's forgetting of workers", () -> reaper.tick(ledger.roster(), clock.millis()));
+    }
+
+    /** Says whether a step has met an error, and so may have left its part half changed. */
+    public boolean hasErred() {
+        return hasErred;
+    }
+
+    private void step(String what, Runnable step) {
+        hasErred |= !Errors.survive(what, step);
     }
 
     public CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {

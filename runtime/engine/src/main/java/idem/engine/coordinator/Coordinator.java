@@ -1,10 +1,10 @@
 package idem.engine.coordinator;
 
-import idem.engine.errors.Tries;
-import idem.engine.errors.Errors;
-import idem.engine.placement.Placement;
 import static java.util.function.Predicate.not;
 
+import idem.engine.errors.Errors;
+import idem.engine.errors.Tries;
+import idem.engine.placement.Placement;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -201,6 +201,11 @@ public final class Coordinator {
         spotChecks = new SpotChecks(network, pool, machines, budget, nanoClock.getAsLong());
     }
 
+    /** Says why the run must fail, if a spot check has disagreed. */
+    public synchronized Optional<String> alarm() {
+        return spotChecks == null ? Optional.empty() : spotChecks.alarm();
+    }
+
     /** As {@link #update(RunState, List, List)}, where no node is absent. */
     public void update(RunState state, List<Member> members) {
         update(state, members, List.of());
@@ -230,7 +235,8 @@ public final class Coordinator {
             int previous = known == null
                     ? execution.epoch()
                     : known.isPlaced() ? known.epoch().number() : 0;
-            Placement placement = known == null ? new Placement(execution.shards().size()) : known.placement();
+            Placement placement =
+                    known == null ? new Placement(execution.shards().size()) : known.placement();
             placement.renew(() -> newRebalancer(state));
             effort.count(Effort.Step.SHARD_IN_EPOCH, execution.shards().size());
             boolean recovered =
@@ -426,7 +432,7 @@ public final class Coordinator {
         if (lacksOwners && (awaitsFirstStatus(now) || memory.holdsRecoveryBack())) {
             return;
         }
-        Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
+        Optional<String> alarm = alarm();
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
@@ -482,8 +488,8 @@ public final class Coordinator {
         Errors.report("the storing of an outcome", failure);
         return endings.allowAnother()
                 ? CompletableFuture.failedFuture(failure)
-                : CompletableFuture.completedFuture(
-                        new RunCommand.Fail(Tries.lastly("the outcome could not be stored: " + Errors.unwrap(failure))));
+                : CompletableFuture.completedFuture(new RunCommand.Fail(
+                        Tries.lastly("the outcome could not be stored: " + Errors.unwrap(failure))));
     }
 
     private void finish(ExecutionState execution) {

@@ -1,7 +1,6 @@
 package idem.engine.coordinator;
 
 import idem.engine.placement.Placement;
-import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;

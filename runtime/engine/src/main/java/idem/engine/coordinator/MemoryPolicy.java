@@ -1,10 +1,9 @@
 package idem.engine.coordinator;
 
-import idem.engine.placement.Rebalancer;
-import idem.engine.placement.Placement;
 import idem.engine.coordinator.Rivals.Company;
 import idem.engine.coordinator.Shortage.Relief;
 import idem.engine.coordinator.Shortage.Remedy;
+import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;

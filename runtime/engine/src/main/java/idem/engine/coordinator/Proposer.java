@@ -1,10 +1,10 @@
 package idem.engine.coordinator;
 
-import org.jspecify.annotations.Nullable;
 import idem.engine.run.RunCommand;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes a coordinator's commands. It makes one decision at a time. One that fails is made again from newer facts, or

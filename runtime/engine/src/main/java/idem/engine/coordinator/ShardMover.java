@@ -1,7 +1,6 @@
 package idem.engine.coordinator;
 
 import idem.engine.errors.Errors;
-import idem.engine.placement.Placement;
 import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Member;
@@ -55,7 +54,8 @@ final class ShardMover {
         if (status.warm()) {
             now.placement().tell(adviser -> adviser.hearWarm(node));
         }
-        now.placement().tell(adviser -> adviser.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong()));
+        now.placement()
+                .tell(adviser -> adviser.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong()));
         status.loads().stream()
                 .map(ShardLoad::shard)
                 .filter(shard -> now.nodes()[shard] == node)

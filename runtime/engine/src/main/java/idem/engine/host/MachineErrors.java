@@ -1,19 +1,18 @@
 package idem.engine.host;
 
-import idem.engine.ports.BlobGoneException;
 import idem.engine.channels.DivergenceException;
-import idem.engine.shard.ShardCancellation;
-import java.util.Objects;
-import idem.engine.errors.Tries;
-import idem.engine.errors.Errors;
 import idem.engine.channels.Surges;
+import idem.engine.errors.Errors;
+import idem.engine.errors.Tries;
 import idem.engine.futures.ValueDivergence;
 import idem.engine.plan.GraphRules;
+import idem.engine.ports.BlobGoneException;
+import idem.engine.shard.ShardCancellation;
 import idem.engine.snapshot.ImageFilter;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.ValueTooLargeError;
 import idem.verifier.runtime.Exceptions;
-import java.lang.System.Logger.Level;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -120,6 +119,7 @@ public final class MachineErrors {
         }
         Errors.report("a shard", thrown);
         Throwable cause = thrown instanceof InternalError ? thrown.getCause() : null;
-        return "a shard broke down" + where + ": " + Objects.requireNonNullElse(cause, thrown) + "; the node's log has the details";
+        return "a shard broke down" + where + ": " + Objects.requireNonNullElse(cause, thrown)
+                + "; the node's log has the details";
     }
 }

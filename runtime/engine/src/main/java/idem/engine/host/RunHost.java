@@ -1,10 +1,8 @@
 package idem.engine.host;
 
-import idem.engine.wire.MalformedException;
-import idem.engine.run.RunState;
-import idem.engine.errors.Errors;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
+import idem.engine.errors.Errors;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
 import idem.engine.links.Pages;
@@ -25,6 +23,7 @@ import idem.engine.replay.Replayer;
 import idem.engine.replay.Sample;
 import idem.engine.reuse.CacheMessage;
 import idem.engine.reuse.TaskCache;
+import idem.engine.run.RunState;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardCancellation;
@@ -33,6 +32,7 @@ import idem.engine.tasks.TaskLoan;
 import idem.engine.trace.NodeTrace;
 import idem.engine.trace.RunClock;
 import idem.engine.trace.Timeline;
+import idem.engine.wire.MalformedException;
 import idem.engine.wire.PacketKind;
 import java.util.HashMap;
 import java.util.List;
@@ -336,7 +336,9 @@ public final class RunHost implements AutoCloseable {
                 runner.resumeIfPaused();
             }
         }
-        Errors.survive("the inspection of shards", () -> inspector.tick(runners.all(), ownership.standing().committed()));
+        Errors.survive(
+                "the inspection of shards",
+                () -> inspector.tick(runners.all(), ownership.standing().committed()));
         if (reporter.isDue(runners.all(), isCrowded(), unreachablePeers.unreachable())) {
             report();
         } else {
@@ -532,7 +534,8 @@ public final class RunHost implements AutoCloseable {
             case Direction.RestartsForgiven _ -> sharing.history().forgiveRestarts();
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.LogTurns _ -> logsTurns = true;
-            case Direction.TakeSample order -> Errors.survive(CHECKING, () -> spotChecker.begin(order).ifPresent(this::offerTo));
+            case Direction.TakeSample order ->
+                Errors.survive(CHECKING, () -> spotChecker.begin(order).ifPresent(this::offerTo));
             case Direction.Replay asked -> Errors.survive(CHECKING, () -> spotChecker.replay(asked, planFetch));
             case Direction.SendHistories asked ->
                 asked.shards()

@@ -96,8 +96,9 @@ final class SpotChecker {
                     same.addAndGet(verdict.same());
                     unknown.addAndGet(verdict.unknown());
                     costNs.addAndGet(asked.overheadNs() + verdict.cpuNs() + verdict.startNs());
-                    byte[] report = new Report.Replayed(asked.order().check(), asked.source(), asked.overheadNs(), verdict)
-                                    .toPacket();
+                    byte[] report = new Report.Replayed(
+                                    asked.order().check(), asked.source(), asked.overheadNs(), verdict)
+                            .toPacket();
                     if (!verdict.difference().isEmpty()) {
                         disagreement = report;
                     }

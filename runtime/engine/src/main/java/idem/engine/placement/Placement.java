@@ -68,7 +68,11 @@ public final class Placement {
     public boolean wouldPart(List<Integer> some, List<Member> members) {
         return ask(
                 adviser -> adviser.wouldPart(some, members),
-                () -> some.stream().map(PlainPlacement.deal(shards, members)::get).distinct().count() > 1);
+                () -> some.stream()
+                                .map(PlainPlacement.deal(shards, members)::get)
+                                .distinct()
+                                .count()
+                        > 1);
     }
 
     private <T> T ask(Function<Rebalancer, T> question, Supplier<T> plainly) {

@@ -27,7 +27,10 @@ final class PlainPlacement {
         Map<Integer, Integer> moves = new TreeMap<>();
         for (int shard = 0; shard < owners.length; shard++) {
             if (!kept.contains(owners[shard])) {
-                moves.put(shard, willing.get((owners[shard] + 1 + moves.size()) % willing.size()).node());
+                moves.put(
+                        shard,
+                        willing.get((owners[shard] + 1 + moves.size()) % willing.size())
+                                .node());
             }
         }
         return moves;

@@ -1,10 +1,10 @@
 package idem.engine.skipping;
 
-import idem.engine.errors.Errors;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.WordList;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Merge;
+import idem.engine.errors.Errors;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import java.util.Arrays;

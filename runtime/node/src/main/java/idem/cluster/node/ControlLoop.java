@@ -18,14 +18,13 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
+import idem.engine.errors.Errors;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The one loop on which a node leads. It watches the node's replicas, and keeps a {@link Leadership} and a {@link
@@ -45,8 +44,6 @@ final class ControlLoop implements AutoCloseable {
 
     private static final long TICK_COST_NS_PER_NODE = 150;
 
-    private static final Logger LOG = LoggerFactory.getLogger(ControlLoop.class);
-
     private final Loop loop;
     private final Loop coordinating;
     private final Loop repairing;
@@ -58,9 +55,11 @@ final class ControlLoop implements AutoCloseable {
     private final LocalVoters replicas;
     private final Transport transport;
     private final RunPorts ports;
+    private final RebuildPace rebuilds;
     private final Supplier<Membership> membership;
     private volatile @Nullable Leadership leadership;
     private @Nullable Repairer repairer;
+    private long ledTerm = -1;
     private volatile boolean ticking;
     private volatile boolean closed;
 
@@ -79,6 +78,7 @@ final class ControlLoop implements AutoCloseable {
         loop = machine.newLoop("control");
         coordinating = machine.newLoop("coordinator");
         repairing = machine.newLoop("repair");
+        rebuilds = new RebuildPace(loop.nanoTime());
         disk = machine.replicas();
         replicas = new LocalVoters(disk, config, address, calls, loop, this::wake);
     }
@@ -162,7 +162,7 @@ final class ControlLoop implements AutoCloseable {
             loop.every(this::tickGap, this::tick);
         }
         try {
-            if (leadership != null && leadership.isOver()) {
+            if (leadership != null && (leadership.isOver() || isDueForRebuild(leadership))) {
                 resign();
             }
             if (leadership == null && !closed) {
@@ -175,17 +175,31 @@ final class ControlLoop implements AutoCloseable {
                         + TICK_COST_NS_PER_NODE
                                 * membership.get().directory().live().size());
             }
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             // What the leadership held may be half updated. The next tick builds it again from the ledger.
             resign();
-            LOG.warn("{}: the control thread failed, and starts afresh", address, e);
+            if (!(e instanceof OutOfMemoryError)) {
+                rebuilds.erred(loop.nanoTime());
+            }
+            Errors.report("the control thread, which starts afresh,", e);
         }
+    }
+
+    private boolean isDueForRebuild(Leadership current) {
+        if (current.hasErred()) {
+            rebuilds.erred(loop.nanoTime());
+        }
+        return current.hasErred() && !rebuilds.mustWait(loop.nanoTime());
     }
 
     /** A replica that was elected on its way out of the group serves nobody. Ratis ends the change, and it steps down. */
     private void lead(Replica voter) {
         long term = voter.leadingTerm();
-        if (term >= 0 && voter.configuration().replicas().contains(voter.replica())) {
+        // The wait for a rebuild does not hold up the leadership of a later term.
+        boolean mustWait = term == ledTerm && rebuilds.mustWait(loop.nanoTime());
+        if (term >= 0 && !mustWait && voter.configuration().replicas().contains(voter.replica())) {
+            ledTerm = term;
+            rebuilds.builds(loop.nanoTime());
             Leadership begun = new Leadership(
                     new Leader(term, address),
                     voter,

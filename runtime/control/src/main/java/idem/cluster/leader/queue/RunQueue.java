@@ -18,6 +18,7 @@ import idem.cluster.protocol.Scheduling;
 import idem.cluster.speed.Ratings;
 import idem.cluster.transport.Address;
 import idem.engine.coordinator.Rivals;
+import idem.engine.errors.Errors;
 import idem.engine.placement.Rebalancer;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
@@ -52,6 +53,7 @@ public final class RunQueue {
     /** A run that comes so long after the last of its program is not part of a sweep. */
     private static final long SWEEP_GAP_MS = 5000;
 
+    private static final String FORECASTS = "the forecast of a run's needs";
     private static final Logger LOG = LoggerFactory.getLogger(RunQueue.class);
 
     private final Term term;
@@ -272,7 +274,7 @@ public final class RunQueue {
         }
         boolean isFirst = seenVersion < 0;
         if (isFirst) {
-            history.inherit(ledger.runs());
+            Errors.survive(FORECASTS, () -> history.inherit(ledger.runs()));
         }
         seenVersion = ledger.version();
         long nowMs = clock.millis();
@@ -297,7 +299,7 @@ public final class RunQueue {
             if (ledger.run(id)
                     .filter(run -> run.state().phase() == Phase.FINISHED)
                     .isPresent()) {
-                history.record(id, seen.likeness, seen.measured(live.size(), true));
+                Errors.survive(FORECASTS, () -> history.record(id, seen.likeness, seen.measured(live.size(), true)));
             }
             dueMs = nowMs;
         }
@@ -340,9 +342,11 @@ public final class RunQueue {
                 seen.see(load);
             }
             if (seen.hasShownNeed(nowMs)) {
-                history.record(run.id(), seen.likeness, seen.measured(live.size(), false));
+                Errors.survive(
+                        FORECASTS, () -> history.record(run.id(), seen.likeness, seen.measured(live.size(), false)));
             }
-            history.forecast(run.id(), seen.likeness).ifPresent(seen::expect);
+            Errors.survive(
+                    FORECASTS, () -> history.forecast(run.id(), seen.likeness).ifPresent(seen::expect));
         }
         usageByTag.keySet().retainAll(tags);
         if (turns.tally(nowMs)) {

@@ -22,6 +22,8 @@ import idem.cluster.twin.Confirmation;
 import idem.cluster.twin.Sides;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.coordinator.SpotChecks;
+import idem.engine.errors.Errors;
+import idem.engine.errors.Tries;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.TooFewCopiesException;
@@ -120,6 +122,7 @@ public final class Coordinators {
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
+    private final Map<Long, Tries> tries = new HashMap<>();
     private Pools pools = new Pools(List.of(), 0, Map.of(), Set.of());
     private long updatedVersion;
     private Ratings updatedRatings = Ratings.NONE;
@@ -229,6 +232,10 @@ public final class Coordinators {
         progress.keySet().retainAll(byRun.keySet());
         holdups.keySet().retainAll(byRun.keySet());
         lackingRoom.removeIf(tag -> !byRun.containsKey(RunTag.numberIn(tag)));
+        tries.keySet()
+                .removeIf(run -> ledger.run(run).filter(RunRecord::isAdmitted).isEmpty());
+        tries.forEach((run, own) ->
+                own.see(ledger.run(run).orElseThrow().state().execution().committed()));
         turns.retain(byRun.keySet());
         rejectedBlobs.retain(byRun.keySet());
         List<RunRecord> running = ledger.running();
@@ -255,11 +262,12 @@ public final class Coordinators {
                     coordinator.setBystanders(pool.bystanders());
                     coordinator.setCommitAwaited(queue.awaitsCommit(run.id()));
                     coordinator.update(run.coordinatedState(), pool.live(), pool.suspected());
-                    queue.hear(run.tag(), coordinator.sampleUsage());
+                    Errors.survive("the metering of a run", () -> queue.hear(run.tag(), coordinator.sampleUsage()));
                     Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
                     Optional<BlockedReason> blocked = coordinator.blockedReason();
                     noteRoom(run.tag(), blocked);
-                    progress.put(run.id(), coordinator.progress());
+                    Errors.survive(
+                            "the count of a run's progress", () -> progress.put(run.id(), coordinator.progress()));
                     note(
                             run.id(),
                             blocked.map(blockedReason -> describe(blockedReason, ledger.roster()))
@@ -418,13 +426,26 @@ public final class Coordinators {
         try {
             step.run();
         } catch (OutOfMemoryError e) {
-            // What it held may be half updated. The next is built from the ledger and the hosts' reports.
-            byRun.remove(run);
+            drop(run);
             LOG.warn("the coordinator of run {} ran out of memory, and starts afresh", run);
             failIfOutcomeIsTooLarge(run);
-        } catch (RuntimeException e) {
-            LOG.error("the coordinator of run {} broke", run, e);
-            var _ = failPlan(run, "its coordinator broke, which is a bug in Idem: " + e);
+        } catch (RuntimeException | Error e) {
+            drop(run);
+            Errors.report("the coordinator of a run", e);
+            if (!tries.computeIfAbsent(run, _ -> new Tries()).allowAnother()) {
+                tries.remove(run);
+                var _ = failPlan(run, Tries.lastly("its coordinator broke, which is a bug in Idem: " + e));
+            }
+        }
+    }
+
+    /** What it held may be half updated. The next is built from the ledger and the hosts' reports, but a disagreement must not wait for that. */
+    private void drop(long run) {
+        Tagged dropped = byRun.remove(run);
+        if (dropped != null) {
+            dropped.coordinator().alarm().ifPresent(why -> {
+                var _ = advance(run, new RunCommand.Fail(why));
+            });
         }
     }
 

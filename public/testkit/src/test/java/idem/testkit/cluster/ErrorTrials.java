@@ -1,0 +1,142 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Checks;
+import idem.cluster.ledger.Entry;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.run.Phase;
+import idem.engine.run.RunState;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Plants;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Timeline;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs on whole simulated nodes, in which one of the {@link Plants} throws. Each returns how it ended, in words. */
+public final class ErrorTrials {
+    static final String SAME_BYTES = "it gave the reference's bytes";
+
+    /** These come last in the leader's tick, and in a round of repair. */
+    static final String[] LAST_STEPS = {"cluster/leader/nodes/NodeReaper.tick", "cluster/store/LayerRepairer.copyMore"};
+
+    private static final int NODES = 8;
+    private static final Subject JOB = Periods.on(NODES, 150);
+
+    /** A lasting error has the leadership rebuilt after gaps that double, and a trial takes a few minutes. */
+    private static final int MOST_LEADERSHIPS = 10;
+
+    private ErrorTrials() {}
+
+    /** The place throws from the start. Then one node is lost, and another is drained. */
+    public static String withFaults(String place, int times) {
+        return ClusterSimulation.onOwnThread(() -> {
+            Plants.arm(place, times);
+            ClusterSimulation simulation = started(JOB);
+            loseAndDrain(simulation);
+            return verdictOf(simulation);
+        });
+    }
+
+    /** The place throws from the first result on, and no node fails. */
+    public static String calmly(String place, int times) {
+        return ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = started(JOB);
+            Plants.arm(place, times);
+            return verdictOf(simulation);
+        });
+    }
+
+    /** As {@link #withFaults}, but from the first result on. The duty must then be taken up again, and so must those behind it. */
+    public static String ofDuty(String place, int times) {
+        return ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = started(JOB);
+            var leaderships = new AtomicInteger();
+            simulation.world.history.observe(
+                    entry -> leaderships.addAndGet(entry.change instanceof Entry.TermBegun ? 1 : 0));
+            Plants.arm(place, times);
+            loseAndDrain(simulation);
+            simulation.await("the duty did not throw", 100 * Timeline.SECOND, () -> Plants.thrown() > 0);
+            simulation.await("the duty did not go on", 100 * Timeline.SECOND, () -> Plants.callsSinceThrow(place) > 1);
+            String verdict = verdictOf(simulation);
+            assertThat(LAST_STEPS).allMatch(step -> Plants.callsSinceThrow(step) > 1, "goes on");
+            assertThat(leaderships.get()).as("the leaderships").isLessThanOrEqualTo(MOST_LEADERSHIPS);
+            return verdict;
+        });
+    }
+
+    /** One node keeps erring, and the place throws as the coordinator hears of that. */
+    public static String besideAFaultyNode(String place, int times) {
+        return ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(Periods.on(NODES, 1000));
+            var products = new AtomicLong();
+            FaultyCore.errAs(product -> products.incrementAndGet() % 500 == 0 ? product ^ 1 : product);
+            simulation.world.servers.get(1).faultyProgram =
+                    FaultyCore.load(simulation.world.layout.submission().plan());
+            Plants.arm(place, times);
+            assertThat(simulation.start()).isTrue();
+            while (simulation.client.stopped().isEmpty()) {
+                simulation.world.timeline.step();
+            }
+            return simulation.client.stopped().orElseThrow().error();
+        });
+    }
+
+    private static void loseAndDrain(ClusterSimulation simulation) {
+        World world = simulation.world;
+        simulation.await(
+                "nothing was committed",
+                60 * Timeline.SECOND,
+                () -> !world.history.ledger().layers().isEmpty());
+        List<Server> spares = world.others(world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
+                .toList());
+        world.kill(spares.get(0), false);
+        var drained = simulation.client.ask(new Request.Drain(spares.get(1).address, true), Reply.Done.class);
+        int node = world.history.ledger().roster().disks().stream()
+                .filter(record -> record.address().node().equals(spares.get(1).address))
+                .findFirst()
+                .orElseThrow()
+                .node();
+        simulation.await("the drained node kept its shards", 60 * Timeline.SECOND, () -> {
+            RunState run = world.history.run().orElseThrow();
+            return drained.isDone()
+                    && run.execution().shards().stream()
+                            .noneMatch(shard -> shard.owner().node() == node);
+        });
+        assertThat(world.history.run().orElseThrow().phase())
+                .as("the run, once the node is drained")
+                .isEqualTo(Phase.RUNNING);
+        world.boot(spares.get(0));
+    }
+
+    private static String verdictOf(ClusterSimulation simulation) {
+        simulation.await(
+                "the run did not stop",
+                600 * Timeline.SECOND,
+                () -> simulation.client.stopped().isPresent());
+        RunState last = simulation.world.history.run().orElseThrow();
+        if (last.phase() == Phase.FAILED && simulation.world.violations.isEmpty()) {
+            return "it failed: " + last.error();
+        }
+        var violations = simulation.finish(() -> true).violations();
+        return violations.isEmpty() ? SAME_BYTES : violations.toString();
+    }
+
+    private static ClusterSimulation started(Subject job) {
+        ClusterSimulation simulation = cluster(job);
+        assertThat(simulation.start()).isTrue();
+        simulation.await("nothing was saved", 60 * Timeline.SECOND, () -> !simulation.client.results.isEmpty());
+        return simulation;
+    }
+
+    private static ClusterSimulation cluster(Subject job) {
+        var simulation = new ClusterSimulation(job, Conditions.standard(NODES), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        simulation.checks = Checks.SPOT;
+        return simulation;
+    }
+}
