@@ -10,7 +10,7 @@ import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RecordedInput;
 import idem.verifier.input.RunInput;
-import idem.verifier.input.SpillFile;
+import idem.verifier.input.UnpackedFiles;
 import idem.verifier.program.CheckedProgram;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +56,7 @@ final class WiringUpload implements FileContent {
         names = input.files();
         forObjects = new TreeMap<>();
         handedOver = forObjects.keySet();
+        var unpacked = new UnpackedFiles();
         for (String name : names) {
             FileContent file = input.open(name);
             if (file instanceof ChunkedFile chunked
@@ -63,18 +64,16 @@ final class WiringUpload implements FileContent {
                 apart.put(name, file);
             } else if (Gzip.isItsName(name)) {
                 append(name, file);
-                unpackForObjects(name, file);
+                unpackForObjects(name, file, unpacked);
             } else {
                 forObjects.put(name, file);
             }
         }
     }
 
-    private void unpackForObjects(String name, FileContent file) {
-        var unpacked = new SpillFile(name);
+    private void unpackForObjects(String name, FileContent file, UnpackedFiles unpacked) {
         try {
-            Gzip.unpack(name, file.size(), file::read, unpacked::append);
-            forObjects.put(name, unpacked);
+            forObjects.put(name, unpacked.add(name, file, () -> {}));
         } catch (InvalidInputException _) {
             // A wiring that opens it is refused for the same cause, so none can hand it over.
         }

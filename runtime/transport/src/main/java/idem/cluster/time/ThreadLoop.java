@@ -2,6 +2,7 @@ package idem.cluster.time;
 
 import idem.engine.errors.Errors;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +35,7 @@ public final class ThreadLoop implements Loop {
             Thread.ofPlatform().name("offload").daemon().factory());
 
     private final ScheduledExecutorService thread;
+    private final ThreadProgress progress = new ThreadProgress();
 
     /** Takes an executor that has one thread. */
     public ThreadLoop(ScheduledExecutorService thread) {
@@ -94,7 +96,13 @@ public final class ThreadLoop implements Loop {
         thread.close();
     }
 
-    private static void survive(Runnable task) {
+    @Override
+    public Optional<ThreadProgress> progress() {
+        return Optional.of(progress);
+    }
+
+    private void survive(Runnable task) {
+        progress.step();
         try {
             task.run();
         } catch (RuntimeException | Error e) {
