@@ -135,6 +135,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [checksums-of-input](checksums-of-input.md): where a `SHA256SUMS` is checked, and why `verify` does not refuse by it.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [one-decision-that-a-run-does-not-fit](one-decision-that-a-run-does-not-fit.md): the table that alone fails a run for memory, and what each row costs.
+- [one-rule-for-exceptions](one-rule-for-exceptions.md): which errors fail a run, which are tried again, and why a host is replaced whole.
 - [caches-give-way](caches-give-way.md): how tapes and remembered replies are bounded in the heap, and dropped before a run can fail.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
 - [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.

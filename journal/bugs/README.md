@@ -296,6 +296,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-bad-node-stops-cluster-up](one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
 - [one-change-leaves-for-each-sync](one-change-leaves-for-each-sync.md): The log of changes let one caller go for each sync.
 - [one-dead-one-restarted-stops-cluster](one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
+- [one-exception-ends-all-repair](one-exception-ends-all-repair.md): One exception ended all repair, and others failed or hung sound runs.
 - [one-large-object-takes-node-after-node](one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
 - [one-nodes-refusal-to-wire-is-final](one-nodes-refusal-to-wire-is-final.md): One node that could not wire a program refused it for all.

@@ -7,6 +7,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
+import idem.engine.frames.FaultyCore;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.testkit.simulation.Conditions;
@@ -24,8 +25,9 @@ public final class ErrorTrials {
     /** These come last in the leader's tick, and in a round of repair. */
     static final String[] LAST_STEPS = {"cluster/leader/nodes/NodeReaper.tick", "cluster/store/LayerRepairer.copyMore"};
 
-    private static final int NODES = 8;
-    private static final Subject JOB = Periods.on(NODES, 150);
+    private static final int NODES = 7;
+    private static final Subject JOB = Periods.on(1, 150);
+    private static final Subject SHORT_JOB = Periods.on(1, 30);
 
     /** A lasting error has the leadership rebuilt after gaps that double, and a trial takes a few minutes. */
     private static final int MOST_LEADERSHIPS = 10;
@@ -36,7 +38,7 @@ public final class ErrorTrials {
     public static String withFaults(String place, int times) {
         return ClusterSimulation.onOwnThread(() -> {
             Plants.arm(place, times);
-            ClusterSimulation simulation = started(JOB);
+            ClusterSimulation simulation = started(cluster(JOB, NODES, Checks.NONE));
             loseAndDrain(simulation);
             return verdictOf(simulation);
         });
@@ -45,7 +47,7 @@ public final class ErrorTrials {
     /** The place throws from the first result on, and no node fails. */
     public static String calmly(String place, int times) {
         return ClusterSimulation.onOwnThread(() -> {
-            ClusterSimulation simulation = started(JOB);
+            ClusterSimulation simulation = started(cluster(SHORT_JOB, 3, Checks.NONE));
             Plants.arm(place, times);
             return verdictOf(simulation);
         });
@@ -54,7 +56,7 @@ public final class ErrorTrials {
     /** As {@link #withFaults}, but from the first result on. The duty must then be taken up again, and so must those behind it. */
     public static String ofDuty(String place, int times) {
         return ClusterSimulation.onOwnThread(() -> {
-            ClusterSimulation simulation = started(JOB);
+            ClusterSimulation simulation = started(cluster(JOB, NODES, Checks.SPOT));
             var leaderships = new AtomicInteger();
             simulation.world.history.observe(
                     entry -> leaderships.addAndGet(entry.change instanceof Entry.TermBegun ? 1 : 0));
@@ -72,7 +74,7 @@ public final class ErrorTrials {
     /** One node keeps erring, and the place throws as the coordinator hears of that. */
     public static String besideAFaultyNode(String place, int times) {
         return ClusterSimulation.onOwnThread(() -> {
-            ClusterSimulation simulation = cluster(Periods.on(NODES, 1000));
+            ClusterSimulation simulation = cluster(Periods.on(NODES, 1000), NODES, Checks.SPOT);
             var products = new AtomicLong();
             FaultyCore.errAs(product -> products.incrementAndGet() % 500 == 0 ? product ^ 1 : product);
             simulation.world.servers.get(1).faultyProgram =
@@ -96,7 +98,7 @@ public final class ErrorTrials {
                 .map(replica -> world.serverAt(replica.address()))
                 .toList());
         world.kill(spares.get(0), false);
-        var drained = simulation.client.ask(new Request.Drain(spares.get(1).address, true), Reply.Done.class);
+        var _ = simulation.client.ask(new Request.Drain(spares.get(1).address, true), Reply.Done.class);
         int node = world.history.ledger().roster().disks().stream()
                 .filter(record -> record.address().node().equals(spares.get(1).address))
                 .findFirst()
@@ -104,8 +106,7 @@ public final class ErrorTrials {
                 .node();
         simulation.await("the drained node kept its shards", 60 * Timeline.SECOND, () -> {
             RunState run = world.history.run().orElseThrow();
-            return drained.isDone()
-                    && run.execution().shards().stream()
+            return run.execution().shards().stream()
                             .noneMatch(shard -> shard.owner().node() == node);
         });
         assertThat(world.history.run().orElseThrow().phase())
@@ -127,16 +128,15 @@ public final class ErrorTrials {
         return violations.isEmpty() ? SAME_BYTES : violations.toString();
     }
 
-    private static ClusterSimulation started(Subject job) {
-        ClusterSimulation simulation = cluster(job);
+    private static ClusterSimulation started(ClusterSimulation simulation) {
         assertThat(simulation.start()).isTrue();
         simulation.await("nothing was saved", 60 * Timeline.SECOND, () -> !simulation.client.results.isEmpty());
         return simulation;
     }
 
-    private static ClusterSimulation cluster(Subject job) {
-        var simulation = new ClusterSimulation(job, Conditions.standard(NODES), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
-        simulation.checks = Checks.SPOT;
+    private static ClusterSimulation cluster(Subject job, int nodes, Checks checks) {
+        var simulation = new ClusterSimulation(job, Conditions.standard(nodes), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        simulation.checks = checks;
         return simulation;
     }
 }

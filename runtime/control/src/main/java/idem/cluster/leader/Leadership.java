@@ -174,7 +174,7 @@ public final class Leadership implements BlobCatalogue {
                 calls,
                 replicas,
                 recovery,
-readiness,
+                readiness,
                 Errors.orElse(
                         "the leader's sharing of nodes",
                         () -> queue.review(term.ledger(), replicas.addresses()),
@@ -241,7 +241,8 @@ readiness,
         step("the leader's list of members", () -> registrar.tick(ledger, shares));
         step(
                 "the leader's update of coordinators",
-                () -> coordinators.tick(ledger, readiness.of(ledger.roster()), replicas.addresses(), shares, clock.millis()));
+                () -> coordinators.tick(
+                        ledger, readiness.of(ledger.roster()), replicas.addresses(), shares, clock.millis()));
         step("the leader's confirmation of results", () -> confirmations.tick(ledger));
         step("the leader's check of copies", () -> replicationCheck.tick(ledger.roster()));
         step("the reading of the voters' notes", () -> {
@@ -255,7 +256,7 @@ readiness,
             step("the leader's deletion of runs", () -> deletions.tick(ledger, clock.millis(), recovery));
         }
         step("the leader's care of runs", runs::tick);
-step("the leader's answers to watchers", () -> watches.tick(ledger));
+        step("the leader's answers to watchers", () -> watches.tick(ledger));
         step("the leader's call to late nodes", () -> lateNodes.tick(ledger.roster(), clock.millis()));
         step("the leader's keeping of fallbacks", () -> fallbacks.tick(ledger, clock.millis()));
         step("the leader's forgetting of workers", () -> reaper.tick(ledger.roster(), clock.millis()));

@@ -35,12 +35,12 @@ final class Ending {
         }
         Map<Integer, History> histories = new TreeMap<>(parts.histories());
         return blobs.get(skipped)
-                .thenApply(SkippedPart.CODEC::decode)
-                .handle((part, failure) -> failure == null
-                        ? join(own, histories, part, blobs)
-                        : CompletableFuture.<RunCommand>completedFuture(
-                                new RunCommand.RunWhole("the histories of the skipped objects are lost")))
-                .thenCompose(command -> command);
+                .thenApply(bytes -> Optional.of(SkippedPart.CODEC.decode(bytes)))
+                .exceptionally(_ -> Optional.empty())
+                .thenCompose(part -> part.isPresent()
+                        ? join(own, histories, part.get(), blobs)
+                        : CompletableFuture.completedFuture(
+                                new RunCommand.RunWhole("the histories of the skipped objects are lost")));
     }
 
     private static CompletableFuture<RunCommand> join(

@@ -604,8 +604,10 @@ public final class RunHost implements AutoCloseable {
     }
 
     private synchronized void takeBack(int fromNode, TaskLoan.Back back) {
-        runners.tell(back.shard(), shard -> shard.takeBack(back));
-        lend(() -> lender.hearOfResults(fromNode));
+        lend(() -> {
+            runners.tell(back.shard(), shard -> shard.takeBack(back));
+            lender.hearOfResults(fromNode);
+        });
     }
 
     /** The asker's list of borrowers may be out of date. A node that is spared and has shards is a hub's. */
