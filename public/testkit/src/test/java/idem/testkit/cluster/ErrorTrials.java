@@ -26,7 +26,7 @@ public final class ErrorTrials {
     static final String[] LAST_STEPS = {"cluster/leader/nodes/NodeReaper.tick", "cluster/store/LayerRepairer.copyMore"};
 
     private static final int NODES = 7;
-    private static final Subject JOB = Periods.on(1, 150);
+    private static final Subject JOB = Periods.on(1, 300);
     private static final Subject SHORT_JOB = Periods.on(1, 30);
 
     /** A lasting error has the leadership rebuilt after gaps that double, and a trial takes a few minutes. */
@@ -48,6 +48,16 @@ public final class ErrorTrials {
     public static String calmly(String place, int times) {
         return ClusterSimulation.onOwnThread(() -> {
             ClusterSimulation simulation = started(cluster(SHORT_JOB, 3, Checks.NONE));
+            Plants.arm(place, times);
+            return verdictOf(simulation);
+        });
+    }
+
+    /** The place throws once the last result is saved, and the run has only its outcome to store. */
+    public static String atTheEnd(String place, int times) {
+        return ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = started(cluster(SHORT_JOB, 3, Checks.NONE));
+            Scene.stepUntil(simulation.world, () -> simulation.world.history.run().orElseThrow().execution().ended());
             Plants.arm(place, times);
             return verdictOf(simulation);
         });

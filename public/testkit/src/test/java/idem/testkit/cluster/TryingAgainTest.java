@@ -25,7 +25,7 @@ class TryingAgainTest {
             "engine/shard/Checkpoints.seal",
             "engine/shard/ResultChunk.store",
             "engine/shard/Shard.findings",
-            "cluster/store/Put.startUploads",
+            "cluster/store/Disks.forCheckpoint",
             "cluster/store/Put.review");
 
     @Test
@@ -40,6 +40,18 @@ class TryingAgainTest {
                 .allSatisfy((_, outcome) -> assertThat(outcome)
                         .startsWith("it failed: after 3 tries without progress")
                         .contains(Plants.MESSAGE));
+    }
+
+    @Test
+    void soItIsWithTheStoringOfTheOutcome() throws Exception {
+        List<String> places = List.of("cluster/store/Put.review");
+
+        assertThat(Plants.tryEach(ErrorTrials.class, "atTheEnd", 1, places).values())
+                .containsExactly(ErrorTrials.SAME_BYTES);
+        assertThat(Plants.tryEach(ErrorTrials.class, "atTheEnd", Plants.FOR_EVER, places).values())
+                .singleElement()
+                .asString()
+                .contains("after 3 tries without progress, the outcome could not be stored", Plants.MESSAGE);
     }
 
     /** The place throws just as the coordinator words the disagreement, and so the next coordinator must hear of it. */

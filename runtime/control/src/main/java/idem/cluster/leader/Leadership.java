@@ -17,6 +17,7 @@ import idem.cluster.leader.copies.FallbackKeeper;
 import idem.cluster.leader.copies.LayerLocations;
 import idem.cluster.leader.copies.MoveBatcher;
 import idem.cluster.leader.copies.ReplicationCheck;
+import idem.cluster.leader.copies.ResultMender;
 import idem.cluster.leader.copies.SaveConfirmer;
 import idem.cluster.leader.nodes.DrainAudit;
 import idem.cluster.leader.nodes.NodeHandler;
@@ -103,6 +104,7 @@ public final class Leadership implements BlobCatalogue {
     private final KeptSerials keptSerials = new KeptSerials();
     private final DeletedBlobs deletedBlobs;
     private final CopyCensus census;
+    private final ResultMender mender;
     private final MoveBatcher moves;
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
@@ -160,6 +162,7 @@ public final class Leadership implements BlobCatalogue {
         this.moves = new MoveBatcher(term);
 
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
+        this.mender = new ResultMender(term, census, blobs, replicationCheck);
         this.recovery = new RecoveryHandler(term, calls.generation());
         this.notes = new VoterNotes(term, calls, recovery);
         var changeAudit = new ChangeAudit(term, policy, blobs, census, replicationCheck, recovery);
@@ -253,6 +256,7 @@ public final class Leadership implements BlobCatalogue {
             step("the leader's reading of old outcomes", () -> oldOutcomes.tick(ledger, clock.millis()));
             step("the leader's rewiring of runs", () -> rewirer.tick(ledger, clock.millis()));
             step("the leader's wiring of twins", () -> missingTwins.tick(ledger, clock.millis()));
+            step("the leader's mending of results", () -> mender.tick(ledger, clock.millis()));
             step("the leader's deletion of runs", () -> deletions.tick(ledger, clock.millis(), recovery));
         }
         step("the leader's care of runs", runs::tick);
@@ -606,6 +610,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
                 ledger.deletions().suspension(),
+                ledger.deletions().doubtedUpTo(),
                 ledger.roster().leaderHistory(),
                 ledger.version(),
                 coordinators.slowNodes()));
