@@ -57,7 +57,15 @@ public final class ErrorTrials {
     public static String atTheEnd(String place, int times) {
         return ClusterSimulation.onOwnThread(() -> {
             ClusterSimulation simulation = started(cluster(SHORT_JOB, 3, Checks.NONE));
-            Scene.stepUntil(simulation.world, () -> simulation.world.history.run().orElseThrow().execution().ended());
+            Scene.stepUntil(
+                    simulation.world,
+                    () -> simulation
+                            .world
+                            .history
+                            .run()
+                            .orElseThrow()
+                            .execution()
+                            .ended());
             Plants.arm(place, times);
             return verdictOf(simulation);
         });
@@ -117,7 +125,7 @@ public final class ErrorTrials {
         simulation.await("the drained node kept its shards", 60 * Timeline.SECOND, () -> {
             RunState run = world.history.run().orElseThrow();
             return run.execution().shards().stream()
-                            .noneMatch(shard -> shard.owner().node() == node);
+                    .noneMatch(shard -> shard.owner().node() == node);
         });
         assertThat(world.history.run().orElseThrow().phase())
                 .as("the run, once the node is drained")

@@ -48,7 +48,8 @@ class TryingAgainTest {
 
         assertThat(Plants.tryEach(ErrorTrials.class, "atTheEnd", 1, places).values())
                 .containsExactly(ErrorTrials.SAME_BYTES);
-        assertThat(Plants.tryEach(ErrorTrials.class, "atTheEnd", Plants.FOR_EVER, places).values())
+        assertThat(Plants.tryEach(ErrorTrials.class, "atTheEnd", Plants.FOR_EVER, places)
+                        .values())
                 .singleElement()
                 .asString()
                 .contains("after 3 tries without progress, the outcome could not be stored", Plants.MESSAGE);
