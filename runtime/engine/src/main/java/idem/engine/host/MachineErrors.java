@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import java.lang.System.Logger.Level;
 import idem.engine.channels.DivergenceException;
 import idem.engine.channels.Surges;
 import idem.engine.errors.Errors;
@@ -19,6 +20,7 @@ import java.util.regex.Pattern;
 /** Words the failures that are the machine's or the engine's, and that a program therefore never sees. */
 public final class MachineErrors {
 
+    private static final System.Logger LOG = System.getLogger(MachineErrors.class.getName());
     private static final String NOT_INITIALIZED = "Could not initialize class ";
     private static final Pattern BY_ACCIDENT =
             Pattern.compile("StackOverflowError|OutOfMemoryError|" + NOT_INITIALIZED);
@@ -117,7 +119,11 @@ public final class MachineErrors {
             return thrown.getMessage()
                     + "; the program or a machine is not deterministic, and nothing more will be published";
         }
-        Errors.report("a shard", thrown);
+        if (isFinal(thrown)) {
+            LOG.log(Level.ERROR, "a shard broke down", thrown);
+        } else {
+            Errors.report("a shard", thrown);
+        }
         Throwable cause = thrown instanceof InternalError ? thrown.getCause() : null;
         return "a shard broke down" + where + ": " + Objects.requireNonNullElse(cause, thrown)
                 + "; the node's log has the details";

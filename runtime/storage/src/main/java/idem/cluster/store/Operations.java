@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,6 +16,7 @@ final class Operations implements AutoCloseable {
 
     private final Loop loop;
     private final Set<Operation<?>> unfinished = Collections.synchronizedSet(new LinkedHashSet<>());
+    private volatile boolean isClosed;
 
     Operations(Loop loop) {
         this.loop = loop;
@@ -33,22 +33,22 @@ final class Operations implements AutoCloseable {
 
     /** Starts an operation that has no end, and starts it afresh whenever it fails, until these are closed. */
     void keepUp(String what, Consumer<Operation<Void>> firstStep) {
-        var _ = this.<Void>start(supervision -> supervise(supervision, what, firstStep));
-    }
-
-    private void supervise(Operation<Void> supervision, String what, Consumer<Operation<Void>> firstStep) {
         CompletableFuture<Void> attempt = start(firstStep);
-        supervision.when(attempt.handle((_, failure) -> Optional.ofNullable(failure)), failure -> {
-            supervision.after(RESTART_GAP, () -> supervise(supervision, what, firstStep));
-            if (!attempt.isCancelled()) {
-                failure.ifPresent(error -> Errors.report(what, error));
+        var _ = attempt.whenComplete((_, failure) -> {
+            if (failure != null && !isClosed) {
+                loop.after(RESTART_GAP, () -> keepUp(what, firstStep));
+                Errors.report(what, failure);
             }
         });
+        if (isClosed) {
+            attempt.cancel(false);
+        }
     }
 
     /** Cancels what is still under way. */
     @Override
     public void close() {
+        isClosed = true;
         List.copyOf(unfinished).forEach(operation -> operation.result.cancel(false));
     }
 }
