@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import java.lang.System.Logger.Level;
 import idem.engine.channels.DivergenceException;
 import idem.engine.channels.Surges;
 import idem.engine.errors.Errors;
@@ -13,6 +12,7 @@ import idem.engine.snapshot.ImageFilter;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.ValueTooLargeError;
 import idem.verifier.runtime.Exceptions;
+import java.lang.System.Logger.Level;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
