@@ -15,6 +15,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [archiving-packed-results-fetches-a-pack-for-each](archiving-packed-results-fetches-a-pack-for-each.md): Archiving small results fetched a whole pack for each.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
+- [bit-sets-ignore-the-memory-setting](bit-sets-ignore-the-memory-setting.md): Rows with bit sets ignored `withMemory`.
 - [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [broken-link-stops-the-founding](broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
@@ -96,6 +97,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dropped-voter-cannot-stand-in](dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
 - [empty-seat-never-votes](empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
 - [endless-recursion-fills-the-heap](endless-recursion-fills-the-heap.md): An endless recursion fills the heap before the stack.
+- [endless-wiring-on-s3-input-blocks-other-submissions](endless-wiring-on-s3-input-blocks-other-submissions.md): With input in S3, an endless wiring held up other submissions for half an hour.
 - [equal-deferreds-become-one](equal-deferreds-become-one.md): Two Deferreds of equal values became one.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
@@ -110,6 +112,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [fetch-across-restarts-calls-results-gone](fetch-across-restarts-calls-results-gone.md): Across two restarts, `results` said that saved results had no intact copy.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
+- [flat-map-output-must-fit-in-one-task](flat-map-output-must-fit-in-one-task.md): What a `flatMap` made in one task had to fit in a heap.
 - [float-column-is-rounded-twice](float-column-is-rounded-twice.md): A float was rounded twice.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
@@ -121,6 +124,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-is-blamed-on-the-caller](full-disk-is-blamed-on-the-caller.md): A full disk under `--out` was reported as bad usage.
 - [full-disk-keeps-a-node-down](full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
+- [full-disk-keeps-the-index-of-deleted-runs](full-disk-keeps-the-index-of-deleted-runs.md): A full disk kept the index of deleted runs.
 - [full-disk-starves-repair](full-disk-starves-repair.md): One full disk starved the repair of the others.
 - [full-heap-ends-a-timer](full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-spoils-a-class](full-heap-spoils-a-class.md): A class that was first used on a full heap stopped a node for good.
@@ -154,7 +158,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [int-and-long-keys-join-nothing](int-and-long-keys-join-nothing.md): A join of an `int` key with a `long` key matched nothing.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [interrupted-fetch-goes-on-writing-files](interrupted-fetch-goes-on-writing-files.md): An interrupted wait for a finished run went on downloading.
 - [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` left a restored cluster serving its older state.
+- [interrupted-wait-locks-its-out-folder-for-good](interrupted-wait-locks-its-out-folder-for-good.md): A wait that was interrupted in an outage left its large result locked.
 - [java-input-from-drops-earlier-runs](java-input-from-drops-earlier-runs.md): The Java client's `inputFrom` dropped the runs of its earlier calls.
 - [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-call-keeps-the-only-thread](jdk-call-keeps-the-only-thread.md): A method of the JDK kept a node's only thread from other runs.
@@ -164,6 +170,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-compresses-the-sign-bit-wrongly](jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
 - [jit-crashes-on-a-long-index](jit-crashes-on-a-long-index.md): A check of a long index in a loop crashed the JVM.
 - [jit-ends-a-loop-that-starts-past-its-bound](jit-ends-a-loop-that-starts-past-its-bound.md): A loop that counted down from -9 divided by zero.
+- [jit-faults-not-tried](jit-faults-not-tried.md): Nothing checked that all nodes had `IDEM_C2=off`.
 - [jit-folds-a-range-test-wrongly](jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
 - [jit-joins-the-wrong-strings](jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
 - [jit-loses-a-store-beside-an-allocation](jit-loses-a-store-beside-an-allocation.md): A loop lost its stores if it made an object that it never read.
@@ -263,12 +270,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [new-folders-vanish-in-a-power-cut](new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
 - [new-index-is-taken-for-lost](new-index-is-taken-for-lost.md): A kill just after the first submission made sound indexes look damaged for good.
 - [new-leader-lists-a-lost-result-as-saved](new-leader-lists-a-lost-result-as-saved.md): A new leader listed a result with no copy as sound.
+- [no-build-verifies-results-saved-before-an-upgrade](no-build-verifies-results-saved-before-an-upgrade.md): No build verified the results that a run had saved before an upgrade.
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
 - [nothing-bounds-the-ledger](nothing-bounds-the-ledger.md): Nothing bounded the ledger.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
+- [oasis-defaults-differ](oasis-defaults-differ.md): `oasis` has another default rule for perils than Oasis.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
 - [oasis-ignores-hooks-and-the-other-sampler](oasis-ignores-hooks-and-the-other-sampler.md): `oasis` passed over a model's hooks, and Oasis's other sampler.
@@ -477,12 +486,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-download-takes-another-runs-result](second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-fetch-deletes-the-manifest](second-fetch-deletes-the-manifest.md): Repeating a finished download deleted its manifest.
 - [second-recovery-gives-numbers-again](second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
+- [second-recovery-leaves-restartable-runs-failed](second-recovery-leaves-restartable-runs-failed.md): A run that one recovery could not start stayed failed, though a second found its start.
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [second-task-fills-the-heap-unexcused](second-task-fills-the-heap-unexcused.md): A second task that filled the heap in its first slice failed the run.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
-- [sent-values-differ-from-java](sent-values-differ-from-java.md): One array in two places arrives as two.
 - [serve-keeps-every-fetched-results-path](serve-keeps-every-fetched-results-path.md): A client leaked heap for each result that it fetched.
+- [sent-values-differ-from-java](sent-values-differ-from-java.md): One array in two places arrives as two.
+- [serve-piles-up-unpacked-input-and-fails-a-sweep](serve-piles-up-unpacked-input-and-fails-a-sweep.md): `idem serve` kept the unpacked input of earlier submissions.
 - [set-archive-passes-a-restored-cluster](set-archive-passes-a-restored-cluster.md): Naming another archive made a restored cluster pass for sound.
 - [set-changes-how-other-rows-are-read](set-changes-how-other-rows-are-read.md): `--set` of one row made another a thousand times smaller.
 - [set-from-an-older-folder-passes-a-restored-cluster](set-from-an-older-folder-passes-a-restored-cluster.md): An outdated folder let a restored cluster leave its witness.
@@ -504,6 +515,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.
 - [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
+- [sort-after-a-hot-join-fills-the-heap](sort-after-a-hot-join-fills-the-heap.md): A sort after a join with a hot key filled a heap.
 - [sort-by-changing-keys-fails-a-run](sort-by-changing-keys-fails-a-run.md): A sort by keys that changed meanwhile failed a run.
 - [sorted-sample-quantile-one-too-high](sorted-sample-quantile-one-too-high.md): A sorted sample's quantile was one value too high.
 - [spark-temporary-at-the-top-is-summed-as-rows](spark-temporary-at-the-top-is-summed-as-rows.md): An unfinished Spark table was read unless it was named by its folder.
@@ -605,6 +617,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
+- [wait-fails-in-a-recovery-with-an-archive](wait-fails-in-a-recovery-with-an-archive.md): With an archive, a recovery ended every waiting client.
 - [wait-fails-on-a-run-that-it-has-archived](wait-fails-on-a-run-that-it-has-archived.md): `wait` exited with 1 on a run that it had just fetched and archived.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
@@ -614,4 +627,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
+- [wrong-base-stays-usable](wrong-base-stays-usable.md): A run that `verify` had found wrong could still be reused.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.

@@ -28,6 +28,7 @@ final class Watch {
 
     private final List<Function> functions;
     private final List<Watched> watched = new ArrayList<>();
+    private final List<Watched> sent = new ArrayList<>();
     private final List<Object> parts = new ArrayList<>();
 
     private Watch(List<Function> functions) {
@@ -35,18 +36,43 @@ final class Watch {
     }
 
     static Watch ofCaptures(List<Function> functions) {
+        return ofCaptures(functions, fingerprintsOf(functions));
+    }
+
+    /** Takes the fingerprints of another copy of the functions, which spares half the work. */
+    static Watch ofCaptures(List<Function> functions, long[] fingerprints) {
         var watch = new Watch(functions);
+        watch.parts.addAll(partsOf(functions));
+        for (int at = 0; at < fingerprints.length; at++) {
+            watch.watched.add(new Watched(watch.parts.get(at), fingerprints[at], Holder.CAPTURES));
+        }
+        return watch;
+    }
+
+    static long[] fingerprintsOf(List<Function> functions) {
+        List<Object> parts = partsOf(functions);
+        long[] fingerprints = new long[parts.size()];
+        for (int at = 0; at < fingerprints.length; at++) {
+            fingerprints[at] = Fingerprints.of(parts.get(at));
+        }
+        return fingerprints;
+    }
+
+    private static List<Object> partsOf(List<Function> functions) {
         List<Object> codes = new ArrayList<>();
         for (Function function : functions) {
             codes.add(function.code);
         }
-        watch.add(Parts.outermost(codes), Holder.CAPTURES);
-        return watch;
+        return Parts.outermost(codes);
     }
 
     /** Adds what was shared when the stage before gave up some rows. */
     void addMarked(Rows rows, boolean keysAreSeen) {
-        add(Aliases.marked(columnsOf(rows, keysAreSeen, true), rows.marks()), Holder.ELEMENTS);
+        addShared(Aliases.marked(columnsOf(rows, keysAreSeen, true), rows.marks()));
+    }
+
+    void addShared(List<Object> shared) {
+        add(shared, Holder.ELEMENTS);
     }
 
     /** Adds the right elements of a join that several left ones match. */
@@ -54,9 +80,23 @@ final class Watch {
         add(Parts.outermost(matches), Holder.MATCHES);
     }
 
+    /** Watches a piece of output that has been sent on, in place of the piece before. */
+    void replaceSent(Rows rows) {
+        checkFirst(sent.size(), sent);
+        sent.clear();
+        for (Object part : Aliases.marked(columnsOf(rows, false, true), rows.marks())) {
+            sent.add(new Watched(part, Fingerprints.of(part), Holder.ELEMENTS));
+        }
+    }
+
     /** Marks what some rows share with each other or with anything watched, for the next stage. */
     Rows mark(Rows rows, boolean keysAreSeen, boolean valuesMayBeShared) {
         return rows.withMarks(Aliases.find(columnsOf(rows, keysAreSeen, valuesMayBeShared), parts));
+    }
+
+    /** Does the same for a broadcast's value. */
+    SharedParts sharedIn(Object value) {
+        return SharedParts.of(value, parts);
     }
 
     /**
@@ -79,14 +119,15 @@ final class Watch {
                 if (++count == nextChecked) {
                     nextChecked += lastChecked;
                     lastChecked = count;
-                    checkFirst(captures);
+                    checkFirst(captures, watched);
                 }
             }
         };
     }
 
     void check() {
-        checkFirst(watched.size());
+        checkFirst(watched.size(), watched);
+        checkFirst(sent.size(), sent);
     }
 
     private static List<Object> columnsOf(Rows rows, boolean withKeys, boolean withValues) {
@@ -100,9 +141,9 @@ final class Watch {
         }
     }
 
-    private void checkFirst(int count) {
+    private void checkFirst(int count, List<Watched> some) {
         for (int at = 0; at < count; at++) {
-            Watched each = watched.get(at);
+            Watched each = some.get(at);
             if (Fingerprints.of(each.part) != each.fingerprint) {
                 throw new IllegalStateException(complaintAbout(each));
             }
@@ -119,7 +160,7 @@ final class Watch {
                                 + " sees; change a copy of your own, and count or collect with distinct, reduceByKey or an action";
                     case ELEMENTS ->
                         "an element held it together with another element or a function's captures, before each got its own"
-                                + " copy; give each element its own, or change a copy";
+                                + " copy, or a task's flatMap made too many to tell; change a copy";
                     case MATCHES ->
                         "it is in a right element of a join, of which each task has its own copy; change a copy, or use"
                                 + " coGroup to go through all of a key's elements in one call";

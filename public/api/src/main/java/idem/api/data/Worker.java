@@ -8,14 +8,13 @@ interface Worker extends Inlet {
     /**
      * What a stage is to do with its blocks.
      *
-     * @param copiedBytes what each task is given and returns, whatever its rows
      * @param route null if the rows go to the {@link Collector}
      * @param ranges null unless they go to a sort
      */
     record Orders(
             Closure work,
             @Nullable Closure reducer,
-            long copiedBytes,
+            Job.Overhead overhead,
             @Nullable Route route,
             @Nullable Ranges ranges) {}
 
@@ -24,7 +23,7 @@ interface Worker extends Inlet {
 
     Future<Buckets.Census> census();
 
-    /** Takes one bucket of a join, and works on its left rows as they come. */
+    /** Takes one bucket of a join, or one block that is to be sorted, and works on its left rows as they come. */
     void stream(Orders orders, int bucket);
 
     /** Works on its blocks from {@code from} up to {@code to}. */

@@ -126,6 +126,7 @@ public final class Leadership implements BlobCatalogue {
     private final FallbackKeeper fallbacks;
     private final RequestQueue requests;
     private final LayerLocations layers = new LayerLocations();
+    private final TickPace pace = new TickPace();
     private Map<Long, RunShare> shares = Map.of();
     private boolean hasErred;
 
@@ -236,11 +237,15 @@ public final class Leadership implements BlobCatalogue {
 
     /** Is called every few milliseconds, and whenever the ledger has changed. An error in one step keeps no other from its turn. */
     public void tick() {
-        clock.advanceTo(term.loop().nanoTime());
+        long begunNs = term.loop().nanoTime();
+        clock.advanceTo(begunNs);
         Ledger ledger = term.ledger();
+        boolean reviews = pace.isReviewDue(ledger, begunNs);
         step("the leader's list of deleted blobs", () -> deletedBlobs.follow(ledger));
-        step("the leader's choice of voters", () -> replicas.tick(ledger.roster()));
-        step("the leader's sharing of nodes", () -> shares = queue.review(ledger, replicas.addresses()));
+        if (reviews) {
+            step("the leader's choice of voters", () -> replicas.tick(ledger.roster()));
+            step("the leader's sharing of nodes", () -> shares = queue.review(ledger, replicas.addresses()));
+        }
         step("the leader's list of members", () -> registrar.tick(ledger, shares));
         step(
                 "the leader's update of coordinators",
@@ -248,6 +253,14 @@ public final class Leadership implements BlobCatalogue {
                         ledger, readiness.of(ledger.roster()), replicas.addresses(), shares, clock.millis()));
         step("the leader's confirmation of results", () -> confirmations.tick(ledger));
         step("the leader's check of copies", () -> replicationCheck.tick(ledger.roster()));
+        step("the leader's answers to watchers", () -> watches.tick(ledger));
+        if (reviews) {
+            review(ledger);
+            pace.reviewed(ledger, begunNs, term.loop().nanoTime());
+        }
+    }
+
+    private void review(Ledger ledger) {
         step("the reading of the voters' notes", () -> {
             var _ = notes.read();
         });
@@ -260,7 +273,6 @@ public final class Leadership implements BlobCatalogue {
             step("the leader's deletion of runs", () -> deletions.tick(ledger, clock.millis(), recovery));
         }
         step("the leader's care of runs", runs::tick);
-        step("the leader's answers to watchers", () -> watches.tick(ledger));
         step("the leader's call to late nodes", () -> lateNodes.tick(ledger.roster(), clock.millis()));
         step("the leader's keeping of fallbacks", () -> fallbacks.tick(ledger, clock.millis()));
         step("the leader's forgetting of workers", () -> reaper.tick(ledger.roster(), clock.millis()));
