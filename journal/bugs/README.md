@@ -315,6 +315,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-change-leaves-for-each-sync](one-change-leaves-for-each-sync.md): The log of changes let one caller go for each sync.
 - [one-copy-after-a-drain](one-copy-after-a-drain.md): A drain or a removal could pass with a result on only one machine that stays.
 - [one-dead-one-restarted-stops-cluster](one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
+- [one-exception-ends-all-repair](one-exception-ends-all-repair.md): One exception ended all repair, and others failed or hung sound runs.
 - [one-false-destroyed-gives-two-groups](one-false-destroyed-gives-two-groups.md): The `recover --destroyed` that Idem printed gave two groups, if one of the named voters was only cut off.
 - [one-large-object-takes-node-after-node](one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.

@@ -11,6 +11,7 @@ import idem.testkit.simulation.Coverage;
 import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.Layout;
 import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.SurvivedErrors;
 import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Violation;
 import idem.testkit.simulation.Violation.Promise;
@@ -72,6 +73,7 @@ final class World {
     }
 
     World(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, Dice dice) {
+        SurvivedErrors.reportTo(breach(Promise.PROGRESS));
         this.dice = dice;
         this.conditions = conditions;
         layoutOfBuild = build -> subject.inShards(conditions.shards() + build);

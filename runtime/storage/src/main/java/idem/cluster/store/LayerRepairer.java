@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.cluster.time.ChangingKeys;
+import idem.engine.errors.Errors;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -118,30 +119,39 @@ final class LayerRepairer {
     private void copyMore() {
         while (unreviewed.hasNext() && copying.size() < COPIES_AT_ONCE && !life.result.isDone()) {
             BlobRef layer = unreviewed.next();
-            List<Integer> live = liveHolders(layer);
-            if (!live.isEmpty()) {
-                Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
-                List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
-                        .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
-                        .toList();
-                List<Integer> expected = Stream.concat(
-                                counted(layer).stream(), copying.getOrDefault(layer.sha256(), Set.of()).stream())
-                        .toList();
-                targetOf(layer)
-                        .additions(expected, candidates)
-                        .forEach(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
-            }
+            Errors.survive("the repair of a layer", () -> repair(layer));
+        }
+    }
+
+    private void repair(BlobRef layer) {
+        List<Integer> live = liveHolders(layer);
+        if (!live.isEmpty()) {
+            Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
+            List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
+                    .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
+                    .toList();
+            List<Integer> expected = Stream.concat(
+                            counted(layer).stream(), copying.getOrDefault(layer.sha256(), Set.of()).stream())
+                    .toList();
+            targetOf(layer)
+                    .additions(expected, candidates)
+                    .forEach(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
         }
     }
 
     private void copy(BlobRef layer, Disk target) {
+        var _ = disks.ask(target, new BlobRequest.ReplicateLayer(layer), Repairer.timeToCopy(layer))
+                .thenAcceptAsync(
+                        answer -> Errors.survive("the repair of layers", () -> copied(layer, target, answer)),
+                        disks.loop());
         add(copying, layer.sha256(), target.id());
-        life.when(disks.ask(target, new BlobRequest.ReplicateLayer(layer), Repairer.timeToCopy(layer)), answer -> {
-            copying.computeIfPresent(
-                    layer.sha256(), (_, targets) -> targets.remove(target.id()) && targets.isEmpty() ? null : targets);
-            add(answer instanceof BlobAnswer.Done ? copies : failures, layer.sha256(), target.id());
-            copyMore();
-        });
+    }
+
+    private void copied(BlobRef layer, Disk target, BlobAnswer answer) {
+        copying.computeIfPresent(
+                layer.sha256(), (_, targets) -> targets.remove(target.id()) && targets.isEmpty() ? null : targets);
+        add(answer instanceof BlobAnswer.Done ? copies : failures, layer.sha256(), target.id());
+        copyMore();
     }
 
     private CopyRule targetOf(BlobRef layer) {

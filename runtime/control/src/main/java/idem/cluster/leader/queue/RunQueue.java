@@ -18,6 +18,7 @@ import idem.cluster.protocol.Scheduling;
 import idem.cluster.speed.Ratings;
 import idem.cluster.transport.Address;
 import idem.engine.coordinator.Rivals;
+import idem.engine.errors.Errors;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
 import idem.engine.run.RunUsage;
@@ -51,6 +52,7 @@ public final class RunQueue {
     /** A run that comes so long after the last of its program is not part of a sweep. */
     private static final long SWEEP_GAP_MS = 5000;
 
+    private static final String FORECASTS = "the forecast of a run's needs";
     private static final Logger LOG = LoggerFactory.getLogger(RunQueue.class);
 
     private final Term term;
@@ -271,7 +273,7 @@ public final class RunQueue {
         }
         boolean isFirst = seenVersion < 0;
         if (isFirst) {
-            history.inherit(ledger.runs());
+            Errors.survive(FORECASTS, () -> history.inherit(ledger.runs()));
         }
         seenVersion = ledger.version();
         long nowMs = clock.millis();
@@ -296,7 +298,7 @@ public final class RunQueue {
             if (ledger.run(id)
                     .filter(run -> run.state().phase() == Phase.FINISHED)
                     .isPresent()) {
-                history.record(id, seen.likeness, seen.measured(live.size(), true));
+                Errors.survive(FORECASTS, () -> history.record(id, seen.likeness, seen.measured(live.size(), true)));
             }
             dueMs = nowMs;
         }
@@ -339,9 +341,11 @@ public final class RunQueue {
                 seen.see(load);
             }
             if (seen.hasShownNeed(nowMs)) {
-                history.record(run.id(), seen.likeness, seen.measured(live.size(), false));
+                Errors.survive(
+                        FORECASTS, () -> history.record(run.id(), seen.likeness, seen.measured(live.size(), false)));
             }
-            history.forecast(run.id(), seen.likeness).ifPresent(seen::expect);
+            Errors.survive(
+                    FORECASTS, () -> history.forecast(run.id(), seen.likeness).ifPresent(seen::expect));
         }
         usageByTag.keySet().retainAll(tags);
         if (turns.tally(nowMs)) {

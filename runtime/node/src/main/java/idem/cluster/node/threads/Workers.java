@@ -6,6 +6,7 @@ import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.node.watchdog.Restart;
 import idem.cluster.protocol.Load;
 import idem.cluster.protocol.RunShare;
+import idem.engine.errors.Errors;
 import idem.engine.frames.ProgramThread;
 import idem.engine.ports.SharedHeap;
 import java.time.Duration;
@@ -24,8 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The threads that run programs, which all runs share; one that ticks their hosts; and one that guards the heap. */
 public final class Workers implements AutoCloseable {
@@ -36,8 +35,6 @@ public final class Workers implements AutoCloseable {
 
     /** So that the workers' busy share is that of about the last half second. */
     private static final double KEPT_PER_TICK = 1 - TICK_MS / 500.0;
-
-    private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
     private final FairPool pool;
     private final List<ProgramThread> started = new CopyOnWriteArrayList<>();
@@ -133,8 +130,8 @@ public final class Workers implements AutoCloseable {
         ticks.put(run, tick);
         if (timer == null) {
             Runnable tickAll = () -> {
-                nudge();
-                pool.replaceOverrunning();
+                survive(this::nudge);
+                survive(pool::replaceOverrunning);
                 double before = busyShare;
                 busyShare = KEPT_PER_TICK * before + (1 - KEPT_PER_TICK) * pool.runningTasks() / pool.threads();
                 ticks.values().forEach(Workers::survive);
@@ -186,8 +183,8 @@ public final class Workers implements AutoCloseable {
     private static void survive(Runnable tick) {
         try {
             tick.run();
-        } catch (RuntimeException | OutOfMemoryError e) {
-            LOG.warn("a run's tick failed", e);
+        } catch (RuntimeException | Error e) {
+            Errors.report("the tick of a run", e);
         }
     }
 }
