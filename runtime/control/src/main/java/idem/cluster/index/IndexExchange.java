@@ -63,15 +63,15 @@ final class IndexExchange {
     /** Adds whatever the leader has sent in answer to a request. */
     Lag take(Request.UpdateIndex request, Reply.IndexUpdates reply) throws IOException {
         Tombstones deleted = Objects.requireNonNullElse(reply.tombstones(), Tombstones.NONE);
-        if (!index.hasWritten(deleted)) {
-            index.keepTombstones(deleted);
+        try {
+            if (!index.hasWritten(deleted)) {
+                index.keepTombstones(deleted);
+            }
+        } finally {
+            // A full disk must still get to the round in which its report is taken.
+            noteDifferences(request, reply);
         }
-        leadersTombstones = Objects.requireNonNullElse(reply.tombstones(), leadersTombstones);
-        // The digests are of a ledger without the deleted runs, and leave out those that are being sent.
         IndexFeed.Answer answer = reply.answer();
-        differingGroups = index.positions().groupsDifferingFrom(answer.digestsOfRest(), request.outline());
-        differingRuns = answer.differing();
-        answeredAt = reply.at();
         index.add(answer.updates());
 
         boolean isCompared = answer.updates().isEmpty() && differingGroups.isEmpty() && reply.isReportTaken();
@@ -89,5 +89,13 @@ final class IndexExchange {
             lag = Lag.NONE;
         }
         return lag;
+    }
+
+    /** The digests are of a ledger without the deleted runs, and leave out those that are being sent. */
+    private void noteDifferences(Request.UpdateIndex request, Reply.IndexUpdates reply) {
+        leadersTombstones = Objects.requireNonNullElse(reply.tombstones(), leadersTombstones);
+        differingGroups = index.positions().groupsDifferingFrom(reply.answer().digestsOfRest(), request.outline());
+        differingRuns = reply.answer().differing();
+        answeredAt = reply.at();
     }
 }

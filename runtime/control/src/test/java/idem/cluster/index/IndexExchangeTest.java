@@ -2,6 +2,7 @@ package idem.cluster.index;
 
 import static idem.cluster.index.ModelLeader.stoppedRun;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -17,12 +18,14 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +116,29 @@ class IndexExchangeTest {
         }
 
         assertThat(Objects.requireNonNull(leader.report).known()).containsOnlyKeys("forgotten");
+    }
+
+    @Test
+    void aReportIsTakenThoughTheDiskHasNoRoomForHolds() throws IOException {
+        var isFull = new AtomicBoolean();
+        RecordLog file = RecordLog.in(folder.resolve("index"));
+        var index = new ResultIndex((RecordLog) Proxy.newProxyInstance(
+                RecordLog.class.getClassLoader(), new Class<?>[] {RecordLog.class}, (_, method, arguments) -> {
+                    if (isFull.get() && method.getName().equals("append")) {
+                        throw new IOException("No space left on device");
+                    }
+                    return method.invoke(file, arguments);
+                }));
+        Ledger ledger = ledgerOf(20);
+        var _ = new ModelLeader(index, ledger).catchUp();
+        isFull.set(true);
+        var leader = new ModelLeader(index, ledger.apply(hold("run3")));
+
+        for (int round = 0; round < 3; round++) {
+            assertThatThrownBy(leader::answerOnce).hasMessageContaining("No space");
+        }
+
+        assertThat(leader.report).isEqualTo(IndexSummary.EMPTY);
     }
 
     @Test
