@@ -65,6 +65,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [csv-thousands-between-commas](csv-thousands-between-commas.md): A point for thousands between commas is read as a decimal point.
 - [currency-symbol-race](currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
 - [cut-csv-or-missing-file](cut-csv-or-missing-file.md): A cut CSV file, a missing part and a row of totals are read as sound.
+- [cut-index-is-rewritten-for-ever](cut-index-is-rewritten-for-ever.md): An index that had been cut short was rewritten for ever.
 - [cyclic-deep-to-string-fails-the-run](cyclic-deep-to-string-fails-the-run.md): The text of two arrays that held each other failed the run.
 - [damaged-index-goes-unreported](damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
 - [damaged-parquet-reads-as-other-values](damaged-parquet-reads-as-other-values.md): A changed bit in a Parquet file could be read as other values.
@@ -395,6 +396,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-reports-sound-results-as-lost](recovery-reports-sound-results-as-lost.md): On a sound cluster, a recovery reported saved results as being on no disk.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [recovery-shuffles-a-finished-runs-results](recovery-shuffles-a-finished-runs-results.md): A recovery that made a new group changed the order of a run's results.
+- [recovery-takes-a-bare-mount-point-for-the-archive](recovery-takes-a-bare-mount-point-for-the-archive.md): A recovery took a bare mount point for the archive.
 - [recut-result-never-reaches-the-index](recut-result-never-reaches-the-index.md): A result that is computed again in other chunks never reaches an index.
 - [reducer-changes-a-shared-row](reducer-changes-a-shared-row.md): A reducer that returned its second argument spoiled a shared row.
 - [reducer-shows-the-workers](reducer-shows-the-workers.md): A reducer with identity hashes gave other bytes with other workers.

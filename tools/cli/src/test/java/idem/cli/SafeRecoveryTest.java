@@ -154,6 +154,21 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
     }
 
     @Test
+    void itTakesNoBareMountPointForSuchAnArchive() throws IOException {
+        found(1, archive());
+        idem(0, "cluster", "set", "--archive", archive());
+        idem(0, "submit", "hello");
+        backUp();
+        restore();
+        Files.move(archive(), folder.resolve("unmounted"));
+        Path mountPoint = Files.createDirectory(folder.resolve("share"));
+        ClusterConfig.archiveIn(cluster(), mountPoint.toString());
+
+        assertThat(idem(0, "cluster", "recover")).contains("holds and cancels were not read");
+        assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
     void aDamagedRecordOfHoldsIsReportedAndReplaced() throws IOException {
         found(1, archive());
         idem(0, "submit", "hello");

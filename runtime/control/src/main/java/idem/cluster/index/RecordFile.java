@@ -208,7 +208,8 @@ final class RecordFile implements RecordLog {
             }
             // Bytes too few for a header count as damage, and must be read to see whether they give an error.
             var _ = window.over(Math.max(0, end - HEADER_BYTES), (int) Math.min(end, HEADER_BYTES));
-            return new Contents(List.of(), soundBytes != end - from || length < least, window.hasMetAnError());
+            boolean wasCutShort = from == 0 && length < least;
+            return new Contents(List.of(), soundBytes != end - from || wasCutShort, window.hasMetAnError());
         }
     }
 

@@ -13,6 +13,7 @@ import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,6 +129,23 @@ class CompactionTest {
         assertThat(index.compact()).containsExactly("deleted");
 
         assertThat(underTheLock).containsExactly("read", "write", "replace");
+    }
+
+    @Test
+    void anIndexThatWasCutShortIsRewrittenOnce() throws IOException {
+        Path file = folder.resolve("index");
+        var _ = indexWithADeletedRun(RecordLog.in(file));
+        try (var cut = new RandomAccessFile(file.toFile(), "rw")) {
+            // The note of the synced length then stays ahead of the file.
+            cut.setLength(cut.length() / 10);
+        }
+        var index = new ResultIndex(file);
+        index.keepTombstones(first);
+
+        var _ = index.compact();
+
+        assertThat(index.needsCompacting()).isFalse();
+        assertThat(RecordLog.in(file).readAll().damaged()).isFalse();
     }
 
     @Test

@@ -279,9 +279,8 @@ class DeletedRunsTest {
             assertThatThrownBy(() -> cluster.client.delete(run)).hasMessage(Deletions.WHILE_SUSPENDED);
 
             confirm(cluster);
-            cluster.record("later");
-            cluster.client.delete("later");
-            assertThat(cluster.recorded()).doesNotContain("later");
+            cluster.client.delete(run);
+            assertThat(cluster.client.status().runs()).isEmpty();
         }
     }
 

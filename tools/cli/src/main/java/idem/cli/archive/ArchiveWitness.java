@@ -28,6 +28,8 @@ import java.util.regex.Pattern;
  * </pre>
  */
 public final class ArchiveWitness {
+    private static final String LABEL = "label-";
+
     private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\p{XDigit}{1,16})");
 
     /** Only those with the most {@code recoveries} count. */
@@ -63,6 +65,11 @@ public final class ArchiveWitness {
 
     public boolean isLabelled() throws IOException {
         return store.find(labelKey()).isPresent();
+    }
+
+    /** Says whether the cluster has had its archive here under any setting, as it has not in a bare mount point. */
+    public boolean wasEverLabelled() throws IOException {
+        return store.list(folder).stream().anyMatch(item -> item.key().startsWith(folder + LABEL));
     }
 
     /** Must come before the cluster is given another setting, since its clients then no longer look here, and a recovery may not know that. */
@@ -182,7 +189,7 @@ public final class ArchiveWitness {
     }
 
     private String labelKey() {
-        return folder + "label-" + Long.toHexString(setting.id());
+        return folder + LABEL + Long.toHexString(setting.id());
     }
 
     private String replacedKey() {

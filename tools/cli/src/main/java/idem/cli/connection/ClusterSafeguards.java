@@ -163,7 +163,7 @@ public final class ClusterSafeguards implements Witness {
     /** The disks may be from before the archive was replaced, so a recovery also takes the one that the folder names, which other commands would refuse. */
     public List<ArchiveWitness> witnessesOfARecovery(Setting found) throws IOException {
         Optional<String> another = otherThan(found).filter(_ -> found.isDeliberate());
-        return another.isPresent()
+        return another.isPresent() && new ArchiveWitness(ObjectStore.at(another.get()), config, found).wasEverLabelled()
                 ? bothWitnesses(ObjectStore.at(another.get()), found)
                 : choiceFor(found).witnesses();
     }
