@@ -53,6 +53,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [copies-destroyed-between-check-and-commit](copies-destroyed-between-check-and-commit.md): Copies can be destroyed between the leader's check and the commit.
 - [copy-keeps-the-seat-of-a-pair](copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
+- [copy-of-a-numbered-part-is-counted-twice](copy-of-a-numbered-part-is-counted-twice.md): A copy of a numbered part was counted twice.
 - [counted-loops-are-never-paused](counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
 - [csv-changes-released-programs](csv-changes-released-programs.md): Programs for 0.1.0 may read a CSV file otherwise since 0.2.0.
 - [csv-data-row-becomes-the-header](csv-data-row-becomes-the-header.md): A row of data was taken for a CSV file's header.
@@ -274,6 +275,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [name-server-outage-stops-a-node-for-good](name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
 - [names-of-deep-children-fill-the-heap](names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
 - [naming-the-own-archive-takes-no-report-back](naming-the-own-archive-takes-no-report-back.md): The rule deleted a run that `idem archive` had found damaged.
+- [nested-duration-is-read-as-microseconds](nested-duration-is-read-as-microseconds.md): A duration in a struct or a list was still read as a number.
 - [nested-futures-resend-history](nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [new-folders-vanish-in-a-power-cut](new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.

@@ -76,6 +76,8 @@ def write_counts(files: Path) -> None:
         {"année": pandas.PeriodIndex(["2027"], freq="Y"), "delay": pandas.to_timedelta(["1 day"]), "loss": [7]}
     )
     frame["lag"] = pandas.Series([timedelta(days=30)], dtype=object)
+    frame["terms"] = [{"wait": timedelta(hours=1), "limit": 5}]
+    frame["waits"] = [[timedelta(hours=1)]]
     frame.to_parquet(files / "pandas-counts.parquet")
 
 

@@ -35,11 +35,11 @@ final class TableFiles {
 
     /** What file managers, browsers and converters change in the name of a copy. */
     private static final Pattern COPY = Pattern.compile(
-            "(?<=^|/)copy of |(?: - (?:copy|kopie|copie|copia)|[ _]copy(?: \\d+)?| ?\\((?:another )?copy\\))++(?=[./]|$)"
+            "(?<=^|/)copy of |(?: - (?:copy|kopie|copie|copia)|[ _]copy(?: \\d+)?| ?\\((?:\\w+ )?copy(?: \\d+)?\\))++(?=[./]|$)"
                     + "|(?:\\.(?:csv|tsv|txt|parquet|parq|pq|snappy|gz))++$");
 
     /** A browser numbers the copies of what it has. Parts that all have such a number are a series. */
-    private static final Pattern COPYS_NUMBER = Pattern.compile("(?: ?\\(\\d{1,3}\\))++(?=[./]|$)");
+    private static final Pattern COPYS_NUMBER = Pattern.compile(" ?\\(\\d{1,3}\\)(?=[./]|$)");
 
     private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
 
@@ -139,9 +139,13 @@ final class TableFiles {
             }
         }
         for (String part : parts) {
-            String original = seen.get(identity(COPYS_NUMBER.matcher(part).replaceAll("")));
-            if (original != null && !original.equals(part)) {
-                throw copies(part, original);
+            for (Matcher number = COPYS_NUMBER.matcher(part); number.find(); ) {
+                String unnumbered = number.replaceAll("");
+                String original = seen.get(identity(unnumbered));
+                if (original != null) {
+                    throw copies(part, original);
+                }
+                number.reset(unnumbered);
             }
         }
     }

@@ -96,6 +96,10 @@ class TableFilesTest {
             t*                ! t.csv            ! t.snappy.parquet                   ! copies of one part
             t/*.csv           ! t/0.csv          ! t/0 - Copy (2).csv                 ! copies of one part
             t/*.csv           ! t/0.csv          ! t/0 (1).csv                        ! copies of one part
+            t/*.csv           ! t/0 (2).csv      ! t/0 (2) (1).csv                    ! copies of one part
+            t/*.csv           ! t/0.csv          ! t/0 (1) (1).csv                    ! copies of one part
+            t/*.csv           ! t/0.csv          ! t/0 (copy 1).csv                   ! copies of one part
+            t/*.csv           ! t/0.csv          ! t/0 (3rd copy).csv                 ! copies of one part
             t                 ! t/0.csv          ! t/Copy of 0.csv                    ! copies of one part
             t*                ! t/0.csv          ! t copy/0.csv                       ! copies of one part
             """)

@@ -28,14 +28,23 @@ final class ArrowCounts {
         bytes.position(bytes.getInt(0) == CONTINUATION ? 2 * Integer.BYTES : Integer.BYTES);
         var schema = (Schema) Message.getRootAsMessage(bytes.slice()).header(new Schema());
         for (int at = 0; at < schema.fieldsLength(); at++) {
-            Field column = schema.fields(at);
-            if (column.typeType() == Type.Duration) {
-                types.put(column.name(), "Arrow's duration");
-            } else if (isPeriod(column)) {
-                types.put(column.name(), "pandas's period");
-            }
+            add(schema.fields(at), schema.fields(at).name(), 0, types);
         }
         return types;
+    }
+
+    /** It names members as {@link SchemaTree} does, to which a list's element and a map's entry add nothing. */
+    private static void add(Field field, String name, int levels, Map<String, String> types) {
+        if (field.typeType() == Type.Duration) {
+            types.put(name, "Arrow's duration");
+        } else if (isPeriod(field)) {
+            types.put(name, "pandas's period");
+        }
+        for (int at = 0; levels < SchemaTree.MOST_LEVELS && at < field.childrenLength(); at++) {
+            Field child = field.children(at);
+            String unnamed = child.childrenLength() == 0 ? "[]" : "";
+            add(child, name + (field.typeType() == Type.Struct_ ? "." + child.name() : unnamed), levels + 1, types);
+        }
     }
 
     private static boolean isPeriod(Field column) {

@@ -17,7 +17,7 @@ import org.apache.parquet.format.SchemaElement;
  * levels that only wrap the elements of a list or a map add nothing to a name.
  */
 final class SchemaTree {
-    private static final int MOST_LEVELS = 100;
+    static final int MOST_LEVELS = 100;
     private static final String INNER_LIST = "in a list within a list";
 
     /** A field, and the position of its chunk in each row group, if it has values. */
@@ -37,16 +37,21 @@ final class SchemaTree {
     private final List<Leaf> members = new ArrayList<>();
     private int chunks;
 
-    /** @param otherTypes of the columns at the top that are not what the schema says, by their names */
+    /** @param otherTypes of the columns and members that are not what the schema says, by their names */
     SchemaTree(List<SchemaElement> elements, Map<String, String> otherTypes) throws IOException {
         schema = elements.iterator();
         for (int left = schema.next().getNum_children(); left > 0; left--) {
             SchemaElement column = schema.next();
             List<Leaf> found = new ArrayList<>();
             add(column, new Path("", 0, 0, 0, "", 0).into(column, column.getName()), false, false, found);
-            Leaf leaf = found.getFirst();
-            String other = otherTypes.get(column.getName());
-            leaves.add(other == null ? leaf : new Leaf(Schemas.unreadable(column, other), leaf.nesting, leaf.chunk));
+            found.replaceAll(leaf -> {
+                String name = leaf.field.name();
+                String other = otherTypes.get(name);
+                return other == null
+                        ? leaf
+                        : new Leaf(Schemas.unreadable(column, other).named(name), leaf.nesting, leaf.chunk);
+            });
+            leaves.add(found.getFirst());
             members.addAll(found.subList(1, found.size()));
         }
         Set<String> taken = leaves.stream().map(leaf -> leaf.field.name()).collect(Collectors.toSet());

@@ -162,6 +162,10 @@ class PeersFilesTest {
         assertThatThrownBy(() -> rows.longIntegers("année")).hasMessageContaining("pandas's period");
         assertThatThrownBy(() -> rows.numbers("delay")).hasMessageContaining("Arrow's duration");
         assertThatThrownBy(() -> rows.numbers("lag")).hasMessageContaining("Arrow's duration");
+        assertThat(rows.longIntegers("terms.limit")).containsExactly(5);
+        assertThatThrownBy(() -> rows.numbers("terms.wait")).hasMessageContaining("Arrow's duration");
+        rows.next();
+        assertThatThrownBy(() -> rows.elements("waits")).hasMessageContaining("values that can't be read");
     }
 
     @Test

@@ -155,7 +155,7 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
 
     @Test
     void itTakesNoBareMountPointForSuchAnArchive() throws IOException {
-        found(1, archive());
+        found(3, archive());
         idem(0, "cluster", "set", "--archive", archive());
         idem(0, "submit", "hello");
         backUp();

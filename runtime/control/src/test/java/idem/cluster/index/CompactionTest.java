@@ -134,17 +134,22 @@ class CompactionTest {
     @Test
     void anIndexThatWasCutShortIsRewrittenOnce() throws IOException {
         Path file = folder.resolve("index");
-        var _ = indexWithADeletedRun(RecordLog.in(file));
+        var index = new ResultIndex(file);
+        var leader = new ModelLeader(index, Ledger.EMPTY.apply(stoppedRun("deleted", 2)));
+        var _ = leader.catchUp();
+        var _ = leader.apply(stoppedRun("kept", RESULTS)).catchUp();
+        RecordLog.in(file).sync();
         try (var cut = new RandomAccessFile(file.toFile(), "rw")) {
             // The note of the synced length then stays ahead of the file.
             cut.setLength(cut.length() / 10);
         }
-        var index = new ResultIndex(file);
-        index.keepTombstones(first);
+        var reopened = new ResultIndex(file);
+        reopened.keepTombstones(
+                leader.apply(new Entry.Delete("deleted")).ledger.deletions().tombstones());
 
-        var _ = index.compact();
+        assertThat(reopened.compact()).containsExactly("deleted");
 
-        assertThat(index.needsCompacting()).isFalse();
+        assertThat(reopened.needsCompacting()).isFalse();
         assertThat(RecordLog.in(file).readAll().damaged()).isFalse();
     }
 
