@@ -19,12 +19,15 @@ class NewLeaderTest {
         World world = scene.world;
         scene.pass(3);
         List<Server> cutOff = new ArrayList<>(scene.spares().subList(0, NODES / 10));
-        cutOff.addAll(scene.followers().subList(0, 3));
+        List<Server> voters = scene.followers().subList(0, 3);
+        cutOff.addAll(voters);
         int recoveries = world.history.run().orElseThrow().recoveries();
 
         // The leader has lost its majority, and its verdict is committed only after the healing.
         world.partition(cutOff, Scene.seconds(8));
         world.cut(cutOff, cutOff, Scene.seconds(8));
+        // So these can't elect one of themselves, whose log would lack the verdict.
+        world.cut(voters, voters, Scene.seconds(11));
         scene.pass(8);
         int saved = scene.simulation.client.results.size();
         scene.await("results", 8, () -> scene.simulation.client.results.size() > saved + 3);

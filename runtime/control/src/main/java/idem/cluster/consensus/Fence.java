@@ -115,7 +115,7 @@ public final class Fence {
         return nanoClock.getAsLong() - openedAtNs > CAMPAIGN_DELAY.toNanos();
     }
 
-    /** Says whether the replica should neither ask for a pre-vote nor grant one yet. See {@link LocalVoters#awaitsLeader}. */
+    /** Says whether the replica should neither ask for a pre-vote nor grant one yet. See {@link LocalVoters#awaitsLeader} and {@link LeaderTrust}. */
     public boolean awaitsLeader() {
         return awaitsLeader.getAsBoolean();
     }

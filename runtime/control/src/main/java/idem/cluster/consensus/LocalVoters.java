@@ -72,6 +72,7 @@ public final class LocalVoters implements AutoCloseable {
     private final ElectionUnblocker unblocker;
     private final PairLink pairLink;
     private final StallGrace grace;
+    private final LeaderTrust trust;
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
@@ -101,6 +102,7 @@ public final class LocalVoters implements AutoCloseable {
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
         pairLink = new PairLink(address, firstVoters, calls, loop);
         grace = new StallGrace(loop::nanoTime);
+        trust = new LeaderTrust(loop::nanoTime);
         ledAtNs = loop.nanoTime();
         inMajorityAtNs = ledAtNs - CachedHardState.LENGTH.toNanos();
         disk.found().forEach(id -> held.put(id, heldReplica(id)));
@@ -224,7 +226,8 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     /** Takes note that a leader is at work, and that it no longer needs some of this node's replicas. */
-    public void heardFromLeader(List<String> retired, CommitWatermark committed) {
+    public void heardFromLeader(Address leader, List<String> retired, CommitWatermark committed) {
+        trust.renew(leader);
         watermark.raise(committed);
         noLeaderReporter.end();
         foreignDisks.clear();
@@ -245,8 +248,14 @@ public final class LocalVoters implements AutoCloseable {
         surveyor.heardOf(voting, committed);
     }
 
+    /** Takes note that a node which was taken for the leader says that it is not, or has fallen silent. */
+    public void doubt(Address node) {
+        trust.end(node);
+    }
+
     /** Takes note that a node has failed. If it led, the voters stand for election in turn. */
     public void died(Address peer) {
+        trust.end(peer);
         loaded().forEach(voter -> voter.followed()
                 .filter(leader -> leader.address().equals(peer))
                 .ifPresent(leader -> succeed(voter, leader)));
@@ -357,7 +366,10 @@ public final class LocalVoters implements AutoCloseable {
         local.closeIfPaused();
         local.closeIfStopped();
         local.replica().ifPresent(this::noteReconfiguration);
-        local.restartIfMistimed();
+        local.replica().flatMap(Replica::followed).filter(leader -> !leader.address().equals(address)).ifPresent(trust::follows);
+        if (!trust.lasts()) {
+            local.restartIfMistimed();
+        }
         return local.replica()
                 .<CompletableFuture<?>>map(voter -> checkQuorum.renewOrResign(voter, this::noteMajority))
                 .orElse(CompletableFuture.completedFuture(null));
@@ -548,7 +560,7 @@ public final class LocalVoters implements AutoCloseable {
                 hardStateCache,
                 unused,
                 this::expectReconfiguration,
-                this::awaitsLeader,
+                () -> trust.lasts() || awaitsLeader(),
                 config,
                 calls,
                 loop,

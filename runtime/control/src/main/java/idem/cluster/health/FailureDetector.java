@@ -208,6 +208,10 @@ final class FailureDetector {
             news |= review(watch);
         }
         warnOfSilence();
+        Watch leader = watches.get(duties.leader().address());
+        if (leader != null && (leader.warned || leader.accused)) {
+            listener.doubtsLeader(leader.node.address());
+        }
         if (duties.self().isLive() && !missesAnyone() && !isOutOfTouch()) {
             contentMs = nowMs;
         } else if (news || isRepeatDue(nowMs - contentMs)) {

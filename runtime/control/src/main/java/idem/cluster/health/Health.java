@@ -23,6 +23,9 @@ public final class Health implements LinkListener {
         /** Most voters miss the leader. */
         void leaderFailed(Address leader);
 
+        /** This node misses the leader, or is about to. */
+        default void doubtsLeader(Address leader) {}
+
         /** Says whether this voter gives a silent leader longer, and so moves nothing against it yet. */
         default boolean awaitsLeader() {
             return false;

@@ -282,7 +282,9 @@ public final class Membership {
         CompletableFuture<Reply> answer = calls.send(leader.address(), report, TIMEOUT);
         var _ = answer.thenAccept(reply -> {
             if (reply instanceof Reply.Retired(List<String> retired, CommitWatermark committed)) {
-                replicas.heardFromLeader(retired, committed);
+                replicas.heardFromLeader(leader.address(), retired, committed);
+            } else if (reply instanceof Reply.Redirect && leader.equals(lastLeader())) {
+ replicas.doubt(leader.address());
             } else if (reply instanceof Reply.Superseded) {
                 listener.superseded();
             }
@@ -395,6 +397,11 @@ public final class Membership {
         @Override
         public void leaderFailed(Address leader) {
             listener.leaderFailed(leader);
+        }
+
+        @Override
+        public void doubtsLeader(Address leader) {
+            replicas.doubt(leader);
         }
 
         @Override

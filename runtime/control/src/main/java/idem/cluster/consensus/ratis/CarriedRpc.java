@@ -379,7 +379,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
 
     private boolean admits(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote() && fence.awaitsLeader()) {
-            throw new IOException("replica " + replica.id() + " has just stood still, and gives its leader longer");
+            throw new IOException("replica " + replica.id() + " gives its leader longer");
         }
         return fence.admitsCandidate(request.getCandidateTerm(), logOf(request), request.getPreVote());
     }
