@@ -209,7 +209,7 @@ final class FailureDetector {
         }
         warnOfSilence();
         Watch leader = watches.get(duties.leader().address());
-        if (leader != null && (leader.warned || leader.accused)) {
+        if (leader != null && leader.lateMs() + WARNING_MS >= timeout.millis()) {
             listener.doubtsLeader(leader.node.address());
         }
         if (duties.self().isLive() && !missesAnyone() && !isOutOfTouch()) {
