@@ -366,7 +366,10 @@ public final class LocalVoters implements AutoCloseable {
         local.closeIfPaused();
         local.closeIfStopped();
         local.replica().ifPresent(this::noteReconfiguration);
-        local.replica().flatMap(Replica::followed).filter(leader -> !leader.address().equals(address)).ifPresent(trust::follows);
+        local.replica()
+                .flatMap(Replica::followed)
+                .filter(leader -> !leader.address().equals(address))
+                .ifPresent(trust::follows);
         if (!trust.lasts()) {
             local.restartIfMistimed();
         }

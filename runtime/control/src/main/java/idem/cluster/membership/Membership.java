@@ -284,7 +284,7 @@ public final class Membership {
             if (reply instanceof Reply.Retired(List<String> retired, CommitWatermark committed)) {
                 replicas.heardFromLeader(leader.address(), retired, committed);
             } else if (reply instanceof Reply.Redirect && leader.equals(lastLeader())) {
- replicas.doubt(leader.address());
+                replicas.doubt(leader.address());
             } else if (reply instanceof Reply.Superseded) {
                 listener.superseded();
             }
