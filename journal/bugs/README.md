@@ -11,6 +11,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [abandoned-history-is-elected-after-a-recovery](abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [archive-keeps-other-bytes-and-the-rule-deletes-the-run](archive-keeps-other-bytes-and-the-rule-deletes-the-run.md): A run counted as archived, though the archive had other bytes.
+- [archive-stops-at-a-run-that-was-deleted-meanwhile](archive-stops-at-a-run-that-was-deleted-meanwhile.md): `archive` stopped at a run that the rule had just deleted.
 - [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
 - [archiving-packed-results-fetches-a-pack-for-each](archiving-packed-results-fetches-a-pack-for-each.md): Archiving small results fetched a whole pack for each.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
@@ -99,6 +100,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [endless-recursion-fills-the-heap](endless-recursion-fills-the-heap.md): An endless recursion fills the heap before the stack.
 - [endless-wiring-on-s3-input-blocks-other-submissions](endless-wiring-on-s3-input-blocks-other-submissions.md): With input in S3, an endless wiring held up other submissions for half an hour.
 - [equal-deferreds-become-one](equal-deferreds-become-one.md): Two Deferreds of equal values became one.
+- [excel-title-is-refused-once-a-field-is-empty](excel-title-is-refused-once-a-field-is-empty.md): A title of one cell was refused once a row had only one field.
+- [expired-s3-keys-fail-a-run](expired-s3-keys-fail-a-run.md): Temporary keys that expired failed a run for good.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
 - [failed-initializer-disables-the-node](failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
@@ -145,6 +148,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [handler-guard-names-a-hidden-class](handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
+- [header-again-in-another-spelling-is-a-row](header-again-in-another-spelling-is-a-row.md): A second header in another spelling was read as a row.
 - [healthy-nodes-quit-at-start](healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
 - [hidden-copies-are-read-as-rows](hidden-copies-are-read-as-rows.md): Hidden copies and doubled parts were read as rows.
 - [hold-on-disks-never-upgraded-loses-to-a-tombstone](hold-on-disks-never-upgraded-loses-to-a-tombstone.md): A disk that comes straight from version 0.2.0 drops a held run.
@@ -194,6 +198,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [key-ignores-audit](key-ignores-audit.md): `submit --key --audit` took a run that had no tapes.
 - [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
 - [key-retry-fails-once-its-input-run-is-deleted](key-retry-fails-once-its-input-run-is-deleted.md): A retry with a key was refused once the run of its `--input-from` had been deleted.
+- [key-retry-misses-a-removed-file](key-retry-misses-a-removed-file.md): A retry with a key does not notice a removed file.
 - [key-retry-needs-a-twin-node](key-retry-needs-a-twin-node.md): A retry with a key was refused for what only a new run needs.
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-starts-a-second-run-beside-a-replaced-disk](key-starts-a-second-run-beside-a-replaced-disk.md): A key started a second run once the disk that knew the first had failed to mount.
@@ -221,6 +226,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [limits-of-the-roles](limits-of-the-roles.md): Limits of the roles that exceed none.
+- [load-estimates-drift](load-estimates-drift.md): Very noisy loads drove the estimates of what shards need beyond all bounds.
 - [loading-beside-a-large-run-fails-for-good](loading-beside-a-large-run-fails-for-good.md): A run failed for good if another had filled the heap while its classes loaded.
 - [log-hole-brings-a-deleted-run-back](log-hole-brings-a-deleted-run-back.md): A hole in a voter's log brought a deleted run back.
 - [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.
@@ -232,6 +238,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lone-voter-waits-for-a-removed-partner](lone-voter-waits-for-a-removed-partner.md): A lone voter waited for a partner that had been removed.
 - [long-call-blocks-every-drain](long-call-blocks-every-drain.md): One long call held up the drain of every node of its run.
 - [long-call-makes-its-node-seem-idle](long-call-makes-its-node-seem-idle.md): A node in a long call seemed idle, and was given a lost shard.
+- [long-call-on-a-tight-heap-freezes-other-runs](long-call-on-a-tight-heap-freezes-other-runs.md): A long call on a tight heap all but stops other runs.
 - [long-call-stops-all-saves-after-a-kill](long-call-stops-all-saves-after-a-kill.md): One object in a long call stopped all of a run's saves after any kill.
 - [long-delay-keeps-the-cluster-unsettled](long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
 - [long-delay-outlasts-the-clients-patience](long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
@@ -286,6 +293,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-ignores-zipped-settings](oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
 - [oasis-pays-a-loss-equal-to-the-franchise](oasis-pays-a-loss-equal-to-the-franchise.md): `oasis` paid in full a loss that equals the franchise.
 - [oasis-pays-layers-many-times](oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
+- [oasis-refuses-ground-up-only](oasis-refuses-ground-up-only.md): `oasis` does not compute ground-up losses alone.
 - [oasis-refuses-regrouped-items](oasis-refuses-regrouped-items.md): `oasis` took a negative `from_agg_id` for a broken table.
 - [oasis-rules-are-guessed](oasis-rules-are-guessed.md): Several of the rules that `oasis` had guessed were wrong.
 - [oasis-takes-amounts-for-ratios](oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.
@@ -325,7 +333,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oversized-entry-hangs-the-run](oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
+- [pandas-difference-of-dates-is-read-as-microseconds](pandas-difference-of-dates-is-read-as-microseconds.md): A difference of two dates was read as a count of microseconds.
 - [parquet-calls-sparks-zstd-damaged](parquet-calls-sparks-zstd-damaged.md): A sound Zstandard page was called damaged.
+- [parquet-new-encoding-called-damaged](parquet-new-encoding-called-damaged.md): A Parquet file with a newer encoding is refused whole.
 - [parquet-shifts-sparks-legacy-dates](parquet-shifts-sparks-legacy-dates.md): Early dates in Spark's legacy calendar were shifted.
 - [part-fails-a-sound-run-with-many-failures](part-fails-a-sound-run-with-many-failures.md): A part failed a sound record with over 1,000 failures of a class whose name is not ASCII.
 - [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts missed a circle of waits.
@@ -334,6 +344,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pattern-drops-gzipped-and-capital-parts](pattern-drops-gzipped-and-capital-parts.md): A pattern left out a part that was gzipped, or had other capitals.
+- [pattern-still-drops-packed-parts](pattern-still-drops-packed-parts.md): A pattern still left out some packed parts.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
@@ -407,6 +418,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-trusts-a-rotten-copy](remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
 - [removed-disk-keeps-the-cluster-stale](removed-disk-keeps-the-cluster-stale.md): After `remove --lost`, commands still asked for a recovery.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
+- [removed-node-returns-with-an-earlier-disk](removed-node-returns-with-an-earlier-disk.md): A removed node joined again with an earlier disk.
 - [removing-a-dead-node-fails-a-waiting-run](removing-a-dead-node-fails-a-waiting-run.md): Removing a dead node failed a waiting run that fitted the rest.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
 - [reopened-empty-replica-is-no-witness](reopened-empty-replica-is-no-witness.md): An empty replica that had been reopened was no witness after its node had joined.
@@ -471,17 +483,22 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [run-waits-for-ever-for-a-forgotten-worker](run-waits-for-ever-for-a-forgotten-worker.md): A run that fitted the rest waited without end for a forgotten worker.
 - [runs-share-one-heap](runs-share-one-heap.md): Runs share one heap.
 - [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
+- [s3-gzip-with-empty-members-overflows-a-nodes-stack](s3-gzip-with-empty-members-overflows-a-nodes-stack.md): A gzip object with many empty members failed its run.
 - [s3-input-unpacks-unread-gzip-results](s3-input-unpacks-unread-gzip-results.md): With input in S3, a `.gz` result that nobody opened refused the run.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-lost-reply-still-fails-a-medium-result](s3-lost-reply-still-fails-a-medium-result.md): One lost reply from S3 still failed the upload of a result of a few MB.
+- [s3-one-throttled-read-fails-the-run](s3-one-throttled-read-fails-the-run.md): One throttled read failed a run.
 - [s3-out-deletes-a-users-object-named-manifest](s3-out-deletes-a-users-object-named-manifest.md): `--out s3://BUCKET/PREFIX` deleted whatever lay at `PREFIX.manifest`.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
+- [s3-run-fails-on-a-node-whose-clock-is-off](s3-run-fails-on-a-node-whose-clock-is-off.md): One node with a wrong clock failed a run that read S3.
+- [s3-run-fails-though-the-bucket-keeps-the-null-version](s3-run-fails-though-the-bucket-keeps-the-null-version.md): A replaced object failed a run, though the bucket had kept it.
 - [s3-same-etag-is-stale](s3-same-etag-is-stale.md): `--reuse` and `--key` gave the old result for an object with new bytes.
 - [s3-upload-hangs-on-a-silent-server](s3-upload-hangs-on-a-silent-server.md): An upload to S3 had no timeout while it sent.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [saved-result-comes-back-unconfirmed](saved-result-comes-back-unconfirmed.md): A client heard of a run's end before any index had it.
+- [scala-collections-refused](scala-collections-refused.md): Scala's collections are refused.
 - [second-check-fells-leader-after-leader](second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-fetch-deletes-the-manifest](second-fetch-deletes-the-manifest.md): Repeating a finished download deleted its manifest.
@@ -489,6 +506,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-recovery-leaves-restartable-runs-failed](second-recovery-leaves-restartable-runs-failed.md): A run that one recovery could not start stayed failed, though a second found its start.
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
+- [second-restore-lets-the-rule-delete-a-held-run](second-restore-lets-the-rule-delete-a-held-run.md): After a second restore with no reboot between, the rule deleted a held run.
 - [second-task-fills-the-heap-unexcused](second-task-fills-the-heap-unexcused.md): A second task that filled the heap in its first slice failed the run.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
 - [serve-keeps-every-fetched-results-path](serve-keeps-every-fetched-results-path.md): A client leaked heap for each result that it fetched.
@@ -506,6 +524,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
 - [short-lived-run-keeps-its-bytes](short-lived-run-keeps-its-bytes.md): A run that was deleted as it ended kept its bytes for half an hour.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
+- [silent-s3-stalls-runs-that-read-a-folder](silent-s3-stalls-runs-that-read-a-folder.md): A silent S3 server stalled runs that did not use it.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
 - [slow-link-never-seats-a-voter](slow-link-never-seats-a-voter.md): On a slow network a restarted node never became a voter again.
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
@@ -517,7 +536,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
 - [sort-after-a-hot-join-fills-the-heap](sort-after-a-hot-join-fills-the-heap.md): A sort after a join with a hot key filled a heap.
 - [sort-by-changing-keys-fails-a-run](sort-by-changing-keys-fails-a-run.md): A sort by keys that changed meanwhile failed a run.
+- [sorted-rows-with-an-empty-field-are-dropped](sorted-rows-with-an-empty-field-are-dropped.md): After `sort`, rows with an empty field were still taken for a title.
 - [sorted-sample-quantile-one-too-high](sorted-sample-quantile-one-too-high.md): A sorted sample's quantile was one value too high.
+- [sound-parts-are-refused-by-their-names](sound-parts-are-refused-by-their-names.md): Sound parts were refused as copies, or as packed.
 - [spark-temporary-at-the-top-is-summed-as-rows](spark-temporary-at-the-top-is-summed-as-rows.md): An unfinished Spark table was read unless it was named by its folder.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spill-restart-says-null](spill-restart-says-null.md): A restart for an unreadable spill gave `null` as its reason.
@@ -617,6 +638,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
+- [voters-run-programs-when-five-of-104-nodes-are-away](voters-run-programs-when-five-of-104-nodes-are-away.md): A large cluster lost its protections when a few nodes were away.
 - [wait-fails-in-a-recovery-with-an-archive](wait-fails-in-a-recovery-with-an-archive.md): With an archive, a recovery ended every waiting client.
 - [wait-fails-on-a-run-that-it-has-archived](wait-fails-on-a-run-that-it-has-archived.md): `wait` exited with 1 on a run that it had just fetched and archived.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.

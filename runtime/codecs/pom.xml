@@ -8,6 +8,7 @@
   <!-- These versions decide the bytes of users' results. WrittenBytesTest fails if a new one changes them. -->
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-api</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><scope>test</scope></dependency>
     <dependency>
       <groupId>org.apache.parquet</groupId><artifactId>parquet-column</artifactId><version>1.18.2</version>
       <exclusions>
@@ -17,6 +18,7 @@
     </dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>2.0.17</version><scope>runtime</scope></dependency>
     <dependency><groupId>io.airlift</groupId><artifactId>aircompressor</artifactId><version>2.0.3</version></dependency>
+    <dependency><groupId>org.apache.arrow</groupId><artifactId>arrow-format</artifactId><version>18.3.0</version></dependency>
     <dependency><groupId>com.jcraft</groupId><artifactId>jzlib</artifactId><version>1.1.3</version></dependency>
   </dependencies>
 </project>

@@ -24,6 +24,7 @@ import idem.cluster.leader.nodes.NodeHandler;
 import idem.cluster.leader.nodes.NodeReaper;
 import idem.cluster.leader.nodes.Readiness;
 import idem.cluster.leader.nodes.Registrar;
+import idem.cluster.leader.nodes.ScaleKeeper;
 import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.leader.runs.Coordinators;
 import idem.cluster.leader.runs.DeletionHandler;
@@ -123,6 +124,7 @@ public final class Leadership implements BlobCatalogue {
     private final CompletableFuture<Void> rollCall;
     private final LateNodeNotifier lateNodes;
     private final NodeReaper reaper;
+    private final ScaleKeeper scale;
     private final FallbackKeeper fallbacks;
     private final RequestQueue requests;
     private final LayerLocations layers = new LayerLocations();
@@ -222,6 +224,7 @@ public final class Leadership implements BlobCatalogue {
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
         this.reaper = new NodeReaper(term, replicas, audit);
+        this.scale = new ScaleKeeper(membership.config(), term::commit);
         this.requests = new RequestQueue(loop, node -> replicas.addresses().contains(node));
         this.lateNodes = new LateNodeNotifier(self, calls, registrar::ofOtherFoundings);
     }
@@ -276,6 +279,9 @@ public final class Leadership implements BlobCatalogue {
         step("the leader's call to late nodes", () -> lateNodes.tick(ledger.roster(), clock.millis()));
         step("the leader's keeping of fallbacks", () -> fallbacks.tick(ledger, clock.millis()));
         step("the leader's forgetting of workers", () -> reaper.tick(ledger.roster(), clock.millis()));
+        step(
+                "the leader's decision of the scale",
+                () -> scale.tick(ledger.roster(), replicas.addresses(), clock.millis()));
     }
 
     /** Says whether a step has met an error, and so may have left its part half changed. */
