@@ -279,9 +279,7 @@ public final class Leadership implements BlobCatalogue {
         step("the leader's call to late nodes", () -> lateNodes.tick(ledger.roster(), clock.millis()));
         step("the leader's keeping of fallbacks", () -> fallbacks.tick(ledger, clock.millis()));
         step("the leader's forgetting of workers", () -> reaper.tick(ledger.roster(), clock.millis()));
-        step(
-                "the leader's decision of the scale",
-                () -> scale.tick(ledger.roster(), replicas.addresses(), clock.millis()));
+        step("the leader's choice of scale", () -> scale.tick(ledger.roster(), replicas.addresses(), clock.millis()));
     }
 
     /** Says whether a step has met an error, and so may have left its part half changed. */
