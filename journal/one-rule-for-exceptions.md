@@ -25,7 +25,7 @@ It is in [the manual](../docs/internals/runs.md#exceptions). `errors/Errors` log
 
 ## Choices
 
-All of these are reasoning, checked by planted errors. None was timed against its alternative.
+All of these are reasoning, checked by planted errors. None was timed against its alternative, and nor were the guards themselves, which add no work to a request.
 
 - **Replace the host, not one shard.** An error may leave the pools, the relay or the cache of a host half changed, and the host that has run out of memory was already replaced whole.
   So one path serves errors in shards, ticks and packets. It costs the replay of the node's other shards.
@@ -43,9 +43,11 @@ All of these are reasoning, checked by planted errors. None was timed against it
 ## What it does not cover
 
 - A lasting error in a step of the leader's that runs need, such as the list of members, stalls them, with a counted line in the log. It fails no run, since the step belongs to none.
+- A coordinator's proposal that fails later, in the leader's futures, is made again without end, and is not logged. Its failure can't be told from that of a busy or deposed leader.
 - A `RuntimeException` from the engine's own sending or futures, under the program's frames, still passes for the program's. Only advice is kept from that.
 
 ## Tests
 
 `Plants` makes a method throw once or for ever. `ThrowingAdviceTest`, `ThrowingCachesTest` and `ThrowingDutiesTest` require the reference's bytes either way. `TryingAgainTest` requires them after one error, and the cause after a lasting one.
+A first version of the test of repair passed without the fix: its error came in a round, which was always begun again. It must come as a copy ends.
 `ThrowingGuardTest` does the same for the memory guard, and `RepeatingTaskTest` for the loops.

@@ -25,6 +25,9 @@ public final class ErrorTrials {
     /** These come last in the leader's tick, and in a round of repair. */
     static final String[] LAST_STEPS = {"cluster/leader/nodes/NodeReaper.tick", "cluster/store/LayerRepairer.copyMore"};
 
+    static final String COPY = "cluster/store/LayerRepairer.copy";
+    static final String COLLECTION = "cluster/store/Collector.collect";
+
     private static final int NODES = 7;
     private static final Subject JOB = Periods.on(1, 300);
     private static final Subject SHORT_JOB = Periods.on(1, 30);
@@ -89,6 +92,20 @@ public final class ErrorTrials {
         });
     }
 
+    /** The place throws once a layer is being copied, and so as that copy ends. Garbage must still be collected. */
+    public static String afterACopy(String place, int times) {
+        return ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = started(cluster(JOB, NODES, Checks.NONE));
+            Server lost = sparesAfterACommit(simulation).getFirst();
+            simulation.world.kill(lost, false);
+            Scene.stepUntil(simulation.world, () -> Plants.isReached(COPY));
+            Plants.arm(place, times);
+            simulation.await("repair ended", 30 * Timeline.SECOND, () -> Plants.callsSinceThrow(COLLECTION) > 0);
+            simulation.world.boot(lost);
+            return verdictOf(simulation);
+        });
+    }
+
     /** One node keeps erring, and the place throws as the coordinator hears of that. */
     public static String besideAFaultyNode(String place, int times) {
         return ClusterSimulation.onOwnThread(() -> {
@@ -106,15 +123,20 @@ public final class ErrorTrials {
         });
     }
 
-    private static void loseAndDrain(ClusterSimulation simulation) {
+    private static List<Server> sparesAfterACommit(ClusterSimulation simulation) {
         World world = simulation.world;
         simulation.await(
                 "nothing was committed",
                 60 * Timeline.SECOND,
                 () -> !world.history.ledger().layers().isEmpty());
-        List<Server> spares = world.others(world.history.replicas().stream()
+        return world.others(world.history.replicas().stream()
                 .map(replica -> world.serverAt(replica.address()))
                 .toList());
+    }
+
+    private static void loseAndDrain(ClusterSimulation simulation) {
+        World world = simulation.world;
+        List<Server> spares = sparesAfterACommit(simulation);
         world.kill(spares.get(0), false);
         var _ = simulation.client.ask(new Request.Drain(spares.get(1).address, true), Reply.Done.class);
         int node = world.history.ledger().roster().disks().stream()

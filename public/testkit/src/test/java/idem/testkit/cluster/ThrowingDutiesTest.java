@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A duty that throws is taken up again, and keeps no other from its turn. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -42,6 +44,22 @@ class ThrowingDutiesTest {
     @Test
     void aLastingErrorHoldsUpNothingElse() throws Exception {
         assertGoOn(Plants.FOR_EVER, BESIDE_THE_RUN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, Plants.FOR_EVER})
+    void anErrorAtTheEndOfACopyEndsNoRepair(int times) throws Exception {
+        List<String> places = List.of("cluster/store/LayerRepairer.copyMore");
+
+        assertThat(Plants.tryEach(
+                                ErrorTrials.class,
+                                "afterACopy",
+                                times,
+                                places,
+                                ErrorTrials.COPY,
+                                ErrorTrials.COLLECTION)
+                        .values())
+                .containsExactly(ErrorTrials.SAME_BYTES);
     }
 
     private static void assertGoOn(int times, List<String> duties) throws Exception {

@@ -2,8 +2,10 @@ package idem.testkit.simulation;
 
 import java.lang.reflect.InvocationTargetException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
@@ -20,6 +22,7 @@ public final class Plants {
     public static final String MESSAGE = "a planted error";
 
     private static final Map<String, Integer> CALLS_SINCE_THROW = new HashMap<>();
+    private static final Set<String> REACHED = new HashSet<>();
     private static String armed = "";
     private static int mostThrows;
     private static int thrown;
@@ -64,6 +67,12 @@ public final class Plants {
         mostThrows = times;
         thrown = 0;
         CALLS_SINCE_THROW.clear();
+        REACHED.clear();
+    }
+
+    /** Says whether a place has been called since one was last armed. */
+    public static synchronized boolean isReached(String place) {
+        return REACHED.contains(place);
     }
 
     public static synchronized int thrown() {
@@ -77,6 +86,7 @@ public final class Plants {
 
     /** The patched methods call it first. */
     public static synchronized void reach(String place) {
+        REACHED.add(place);
         if (thrown > 0) {
             CALLS_SINCE_THROW.merge(place, 1, Integer::sum);
         }
