@@ -34,6 +34,14 @@ A run that can use only voters while many other nodes are in service, as early i
 
 `NetworkPriority` counted machines so that nodes on one machine would not give way to each other. It now asks that directly. Before, a voter that shared its machine lowered its threads if 99 other machines existed.
 
+## What shows it
+| check | at `cc2d95a9` | now |
+| --- | --- | --- |
+| The tester's script, which kills five of 104 real nodes | The tester saw 6 or 7 shards on each voter. | The voters have none of 595. |
+| Simulated: a pause of about half of the nodes, a new leader with more away, and a cut around the voters | A voter got a shard in each, on 104 nodes. | None does, on 20 nodes that count as large. A minute of 104 took too long for the suite. |
+| Simulated: all nodes but the voters are drained | The drains did not end in 90 s, on 104 nodes. | They end, on 20. |
+| An audit of twelve nodes with `--large --grid`, in a storm of 3 minutes | It could not be run. | 31 faults, 5 runs, 270 results and no broken promise. The voters had no shard in any of 21 statuses. That was before `Homecoming`. |
+
 ## What it costs
 - A run waits a minute if only voters are left. An election in that minute begins it again. So does a cluster that was founded with 100 nodes and starts with its voters alone, also after a recovery that makes a new ledger.
 - A cluster that has come down from 100 nodes to between 50 and 99 does without five nodes' cores and heaps.
