@@ -13,6 +13,7 @@ import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,6 +129,28 @@ class CompactionTest {
         assertThat(index.compact()).containsExactly("deleted");
 
         assertThat(underTheLock).containsExactly("read", "write", "replace");
+    }
+
+    @Test
+    void anIndexThatWasCutShortIsRewrittenOnce() throws IOException {
+        Path file = folder.resolve("index");
+        var index = new ResultIndex(file);
+        var leader = new ModelLeader(index, Ledger.EMPTY.apply(stoppedRun("deleted", 2)));
+        var _ = leader.catchUp();
+        var _ = leader.apply(stoppedRun("kept", RESULTS)).catchUp();
+        RecordLog.in(file).sync();
+        try (var cut = new RandomAccessFile(file.toFile(), "rw")) {
+            // The note of the synced length then stays ahead of the file.
+            cut.setLength(cut.length() / 10);
+        }
+        var reopened = new ResultIndex(file);
+        reopened.keepTombstones(
+                leader.apply(new Entry.Delete("deleted")).ledger.deletions().tombstones());
+
+        assertThat(reopened.compact()).containsExactly("deleted");
+
+        assertThat(reopened.needsCompacting()).isFalse();
+        assertThat(RecordLog.in(file).readAll().damaged()).isFalse();
     }
 
     @Test
