@@ -2,9 +2,17 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.archive.Archive;
+import idem.cli.archive.Archiver;
+import idem.cli.archive.ObjectStore;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.trace.RunTrace;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** Commands that have no need of a run that has been deleted. */
@@ -19,6 +27,23 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
             assertThat(client.trace(1)).isEqualTo(RunTrace.EMPTY);
         }
+    }
+
+    @Test
+    void itCountsAsArchivedIfTheArchiveHasIt() throws Exception {
+        found(1, archive());
+        idem(0, "submit", "hello");
+        var archiver = new Archiver(new Archive(ObjectStore.at(archive().toString())), null, null, false);
+        var said = new StringWriter();
+
+        try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
+            RunStatus listed = client.listing(1).status();
+            idem(0, "delete", 1);
+
+            archiver.addFollowed(client, listed, new PrintWriter(said, true));
+        }
+
+        assertThat(said.toString()).isEmpty();
     }
 
     @Test
@@ -37,7 +62,27 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         idem(2, "submit", "hello", "--input-from=c=1,b=2", "--key=nightly");
         idem(2, "submit", "hello", "--input-from=a=4,b=2", "--key=nightly");
         idem(2, "submit", "hello", "--input-from=a=1", "--key=nightly");
+        idem(2, "submit", "hello", "--input-from=a=2,b=1", "--key=nightly");
         idem(2, "submit", "tree", "--input-from=a=1,b=2", "--key=nightly");
         idem(2, "submit", "hello", "--input-from=a=1,b=2", "--key=another");
+    }
+
+    @Test
+    void aRetryThatLacksAFileIsRefusedThoughTheRunThatItReadIsGone() throws Exception {
+        found(1, archive());
+        Path input = Files.createDirectory(folder.resolve("input"));
+        Files.writeString(input.resolve("kept.txt"), "a");
+        Path extra = Files.writeString(input.resolve("extra.txt"), "b");
+        Object[] submit = {
+            "submit", "hello", "--input", input, "--input-from=1", "--key=nightly", "--cluster", cluster()
+        };
+        idem(0, "submit", "hello");
+        assertThat(Invocation.of(submit).exitCode()).isZero();
+        idem(0, "delete", 1);
+        Files.delete(extra);
+
+        assertThat(Invocation.of(submit).exitCode())
+                .as("the exit code of the retry without the file")
+                .isEqualTo(2);
     }
 }

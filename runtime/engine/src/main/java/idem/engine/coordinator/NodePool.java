@@ -3,6 +3,7 @@ package idem.engine.coordinator;
 import static java.util.function.Predicate.not;
 
 import idem.engine.placement.Rebalancer;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -31,6 +32,8 @@ final class NodePool {
     private final Set<Integer> complaining = new HashSet<>();
 
     private final Doubts doubts = new Doubts();
+    private final Homecoming homecoming = new Homecoming();
+    private ClusterScale scale = ClusterScale.SMALL;
     private List<Member> live = List.of();
     private List<Integer> slow = List.of();
     private List<Member> suspected = List.of();
@@ -48,8 +51,14 @@ final class NodePool {
         this.nanoClock = nanoClock;
     }
 
-    /** Takes the latest membership, and says whether the live nodes have changed. */
-    boolean see(List<Member> members, List<Member> absent) {
+    /** Takes the latest membership, and says whether the live nodes have changed. A run that has only spared nodes has none. */
+    boolean see(List<Member> present, List<Member> absent) {
+        List<Member> members = present.stream().allMatch(Member::spared) ? List.of() : present;
+        if (members.size() < present.size()) {
+            homecoming.seeOnlySparedNodes();
+        } else {
+            homecoming.see(members.size(), nanoClock.getAsLong());
+        }
         fillsToTheBrim &= absent.size() == suspected.size();
         suspected = absent;
         if (members.equals(live)) {
@@ -62,7 +71,7 @@ final class NodePool {
                 .filter(not(Member::slow))
                 .map(Member::drainedIfPreempted)
                 .toList();
-        wanted = needsEveryHeap || well.stream().allMatch(Member::draining) ? live : well;
+        wanted = needsEveryHeap || well.stream().noneMatch(Member::takesShards) ? live : well;
         coresByNode.clear();
         live.forEach(member -> coresByNode.put(member.node(), member.cores()));
         liveCores = live.stream().mapToInt(Member::cores).sum();
@@ -122,8 +131,17 @@ final class NodePool {
         return live;
     }
 
+    void setScale(ClusterScale decided) {
+        scale = decided;
+    }
+
+    ClusterScale scale() {
+        return scale;
+    }
+
+    /** Says that of the whole cluster, since its runs share one leader, however few nodes each is allotted. */
     boolean isLarge() {
-        return live.size() >= Rebalancer.LARGE_FROM;
+        return scale.isLarge();
     }
 
     /** Has a sum over all the hosts taken only a few times a second, in a large cluster. */
@@ -167,7 +185,7 @@ final class NodePool {
         List<Member> trusted = admitted().stream()
                 .filter(member -> !doubted.contains(member.node()))
                 .toList();
-        return trusted.stream().allMatch(Member::draining) ? admitted() : trusted;
+        return trusted.stream().noneMatch(Member::takesShards) ? admitted() : trusted;
     }
 
     Set<Integer> unadmitted(Set<Integer> nodes) {
@@ -198,6 +216,11 @@ final class NodePool {
         return suspected.stream().anyMatch(not(Member::isVacancy)) || admitted().size() < live.size();
     }
 
+    /** Says whether shards that lack an owner should wait, since nodes are coming back one after another. */
+    boolean isFillingUp() {
+        return homecoming.isUnderWay(nanoClock.getAsLong());
+    }
+
     /** Lets shards fill the heaps as if no node were expected, until another goes or comes back. */
     void fillToTheBrim() {
         fillsToTheBrim = expectsNodes();
@@ -217,7 +240,7 @@ final class NodePool {
                 ? Stream.empty()
                 : wanted.stream().filter(not(Set.copyOf(admitted)::contains));
         // If every node is draining, the run has them all.
-        Stream<Member> drained = draining.size() < live.size() ? draining.stream() : Stream.empty();
+        Stream<Member> drained = live.stream().anyMatch(Member::takesShards) ? draining.stream() : Stream.empty();
         return Stream.concat(suspected.stream(), Stream.concat(setAside, drained))
                 .toList();
     }

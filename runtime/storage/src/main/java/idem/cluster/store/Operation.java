@@ -1,10 +1,9 @@
 package idem.cluster.store;
 
 import idem.cluster.time.Loop;
+import idem.engine.errors.Errors;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**
@@ -34,10 +33,7 @@ final class Operation<T> {
                     if (failure == null) {
                         take(() -> step.accept(value));
                     } else {
-                        result.completeExceptionally(
-                                failure instanceof CompletionException wrapped
-                                        ? Objects.requireNonNull(wrapped.getCause())
-                                        : failure);
+                        result.completeExceptionally(Errors.unwrap(failure));
                     }
                 },
                 loop);
@@ -53,7 +49,7 @@ final class Operation<T> {
             if (!result.isDone()) {
                 step.run();
             }
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             result.completeExceptionally(e);
         }
     }

@@ -3,6 +3,7 @@ package idem.cluster.store;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.transport.DistinctLog;
+import idem.engine.errors.Errors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 
 /** Slowly reads a disk's durable blobs and drops the corrupt ones. The leader's next scan then misses and repairs them. */
 final class Scrubber {
@@ -62,7 +64,12 @@ final class Scrubber {
         }
         DurableCopy copy = copies.next();
         operation.when(
-                Tasks.call(() -> verify(copy), volume.io()).exceptionally(_ -> 0L),
+                Tasks.call(() -> verify(copy), volume.io()).exceptionally(failure -> {
+                    if (!(failure instanceof RejectedExecutionException)) {
+                        Errors.report("the check of a blob", failure);
+                    }
+                    return 0L;
+                }),
                 tookNs -> operation.after(restAfter(tookNs, restFactor), () -> checkNext(copies, restFactor)));
     }
 

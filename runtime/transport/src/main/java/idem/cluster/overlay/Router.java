@@ -10,6 +10,7 @@ import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Principal;
 import idem.cluster.transport.Route;
+import idem.engine.errors.Errors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -226,12 +227,12 @@ public final class Router {
     }
 
     private void tick() {
-        limits.tick();
         try {
-            pairs.forEach((peer, pair) -> {
+            limits.tick();
+            pairs.forEach((peer, pair) -> Errors.survive("the timers of a path", () -> {
                 pair.tick(grid);
                 reportLoss(peer, pair);
-            });
+            }));
             if (limits.spendSweep()) {
                 sweep();
             }

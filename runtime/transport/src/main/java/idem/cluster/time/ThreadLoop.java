@@ -1,5 +1,6 @@
 package idem.cluster.time;
 
+import idem.engine.errors.Errors;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -104,8 +105,8 @@ public final class ThreadLoop implements Loop {
         progress.step();
         try {
             task.run();
-        } catch (RuntimeException | OutOfMemoryError e) {
-            LOG.warn("a task of {} failed", Thread.currentThread().getName(), e);
+        } catch (RuntimeException | Error e) {
+            Errors.report("a task of " + Thread.currentThread().getName(), e);
         }
     }
 }

@@ -4,6 +4,7 @@ import idem.cluster.leader.Term;
 import idem.cluster.leader.copies.RejectedBlobs;
 import idem.cluster.leader.copies.ReplicationCheck;
 import idem.cluster.leader.nodes.Readiness;
+import idem.cluster.leader.nodes.SparedVoters;
 import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -23,6 +24,8 @@ import idem.cluster.twin.Confirmation;
 import idem.cluster.twin.Sides;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.coordinator.SpotChecks;
+import idem.engine.errors.Errors;
+import idem.engine.errors.Tries;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.TooFewCopiesException;
@@ -127,6 +130,7 @@ public final class Coordinators {
     private final Map<Long, Long> awaitingSinceMs = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
+    private final Map<Long, Tries> tries = new HashMap<>();
     private Pools pools = new Pools(List.of(), 0, Map.of(), Set.of());
     private long updatedVersion;
     private Ratings updatedRatings = Ratings.NONE;
@@ -241,6 +245,10 @@ public final class Coordinators {
                 .keySet()
                 .removeIf(run -> byRun.containsKey(run)
                         || ledger.run(run).filter(RunRecord::isAdmitted).isEmpty());
+        tries.keySet()
+                .removeIf(run -> ledger.run(run).filter(RunRecord::isAdmitted).isEmpty());
+        tries.forEach((run, own) ->
+                own.see(ledger.run(run).orElseThrow().state().execution().committed()));
         turns.retain(byRun.keySet());
         rejectedBlobs.retain(byRun.keySet());
         List<RunRecord> running = ledger.running();
@@ -262,16 +270,18 @@ public final class Coordinators {
                 Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
+                    coordinator.setScale(ledger.roster().scale());
                     coordinator.alarmed(ports.ratings().alarmed());
                     coordinator.setWorkersWithWellServers(latest.attached());
                     coordinator.setBystanders(pool.bystanders());
                     coordinator.setCommitAwaited(queue.awaitsCommit(run.id()));
                     coordinator.update(run.coordinatedState(), pool.live(), pool.suspected());
-                    queue.hear(run.tag(), coordinator.sampleUsage());
+                    Errors.survive("the metering of a run", () -> queue.hear(run.tag(), coordinator.sampleUsage()));
                     Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
                     Optional<BlockedReason> blocked = coordinator.blockedReason();
                     noteRoom(run.tag(), blocked);
-                    progress.put(run.id(), coordinator.progress());
+                    Errors.survive(
+                            "the count of a run's progress", () -> progress.put(run.id(), coordinator.progress()));
                     note(
                             run.id(),
                             blocked.map(blockedReason -> describe(blockedReason, ledger.roster()))
@@ -312,10 +322,11 @@ public final class Coordinators {
         Predicate<NodeRecord> onSide = node -> !node.standing().isRetired() && sides.isOnSideOf(run, node);
         Predicate<NodeRecord> usable =
                 onSide.and(node -> node.isLive() && node.who().build().equals(build));
+        boolean sparesVoters = SparedVoters.inRunOn(usable, facts.roster(), facts.voters());
         return new Pool(
-                members(facts, usable),
-                members(facts, onSide.and(usable.negate())),
-                members(facts, usable.negate().and(NodeRecord::isLive)));
+                members(facts, usable, sparesVoters),
+                members(facts, onSide.and(usable.negate()), sparesVoters),
+                members(facts, usable.negate().and(NodeRecord::isLive), sparesVoters));
     }
 
     private Set<Integer> workersWithWellServers(Roster roster) {
@@ -372,14 +383,14 @@ public final class Coordinators {
             return suspected;
         }
         Stream<Member> vacancies =
-                members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer()).stream()
+                members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer(), false).stream()
                         .limit(1)
                         .flatMap(like -> IntStream.range(0, lacking - suspected.size())
                                 .mapToObj(index -> Member.vacancy(index, like.cores())));
         return Stream.concat(suspected.stream(), vacancies).toList();
     }
 
-    private List<Member> members(Facts facts, Predicate<NodeRecord> which) {
+    private List<Member> members(Facts facts, Predicate<NodeRecord> which, boolean sparesVoters) {
         Ratings ratings = ports.ratings();
         Steals steals = ports.steals();
         return facts.roster().disks().stream()
@@ -395,6 +406,7 @@ public final class Coordinators {
                         ratings.slow().contains(node.node()),
                         steals.permilleOf(node.node()),
                         steals.preempted().contains(node.node())))
+                .map(member -> member.sparedIfItVotes(sparesVoters))
                 .toList();
     }
 
@@ -439,13 +451,26 @@ public final class Coordinators {
         try {
             step.run();
         } catch (OutOfMemoryError e) {
-            // What it held may be half updated. The next is built from the ledger and the hosts' reports.
-            byRun.remove(run);
+            drop(run);
             LOG.warn("the coordinator of run {} ran out of memory, and starts afresh", run);
             failIfOutcomeIsTooLarge(run);
-        } catch (RuntimeException e) {
-            LOG.error("the coordinator of run {} broke", run, e);
-            var _ = failPlan(run, "its coordinator broke, which is a bug in Idem: " + e);
+        } catch (RuntimeException | Error e) {
+            drop(run);
+            Errors.report("the coordinator of a run", e);
+            if (!tries.computeIfAbsent(run, _ -> new Tries()).allowAnother()) {
+                tries.remove(run);
+                var _ = failPlan(run, Tries.lastly("its coordinator broke, which is a bug in Idem: " + e));
+            }
+        }
+    }
+
+    /** What it held may be half updated. The next is built from the ledger and the hosts' reports, but a disagreement must not wait for that. */
+    private void drop(long run) {
+        Tagged dropped = byRun.remove(run);
+        if (dropped != null) {
+            dropped.coordinator().alarm().ifPresent(why -> {
+                var _ = advance(run, new RunCommand.Fail(why));
+            });
         }
     }
 

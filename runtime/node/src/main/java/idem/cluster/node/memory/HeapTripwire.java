@@ -2,6 +2,7 @@ package idem.cluster.node.memory;
 
 import com.sun.management.ThreadMXBean;
 import idem.cluster.node.threads.RunWorkers;
+import idem.engine.errors.Errors;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collection;
@@ -86,7 +87,13 @@ final class HeapTripwire {
 
     private void run() {
         while (ThrashingDetector.pause(POLL)) {
-            check();
+            try {
+                check();
+            } catch (OutOfMemoryError _) {
+                // Logging it would need memory too, and the next check follows at once.
+            } catch (RuntimeException | Error e) {
+                Errors.report("the tripwire of the heap", e);
+            }
         }
     }
 
