@@ -463,6 +463,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retention-forgets-a-disk-that-knows-more](retention-forgets-a-disk-that-knows-more.md): After an election, the rule deleted a run of which a disk knew more.
 - [retry-meets-the-stopped-tasks](retry-meets-the-stopped-tasks.md): A run was tried again while its stopped tasks still held the heap.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
+- [returned-worker-never-gets-work](returned-worker-never-gets-work.md): A worker that had been forgotten returned, and never computed again.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [reuse-fails-for-memory-where-scratch-succeeds](reuse-fails-for-memory-where-scratch-succeeds.md): A what-if failed for memory, since its tapes were fed unpacked and all at once.
 - [reuse-runs-one-leader-after-another-out-of-memory](reuse-runs-one-leader-after-another-out-of-memory.md): One `--reuse` of a large graph filled the heap of one leader after another.

@@ -238,9 +238,14 @@ public final class Membership {
                 || !news.voters().equals(transport.grid().voters())) {
             transport.follow(directory.grid(config, news.voters()));
         }
-        NodeRecord self = directory.latest(Objects.requireNonNull(admitted));
+        NodeRecord joinedAs = Objects.requireNonNull(admitted);
+        NodeRecord self = directory.latest(joinedAs);
         boolean erased = news.erasedAt() > self.changedAt() && directory.isRetired(self.disk());
-        boolean member = self.who().equals(who) && !self.standing().isRetired() && !erased;
+        // A view may show this process under a new number before the answer has come that it must act on.
+        boolean member = self.node() == joinedAs.node()
+                && self.who().equals(who)
+                && !self.standing().isRetired()
+                && !erased;
         if (member) {
             List<NodeRecord> live =
                     directory.records().stream().filter(NodeRecord::isLive).toList();
