@@ -53,6 +53,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [copies-destroyed-between-check-and-commit](copies-destroyed-between-check-and-commit.md): Copies can be destroyed between the leader's check and the commit.
 - [copy-keeps-the-seat-of-a-pair](copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
+- [copy-of-a-numbered-part-is-counted-twice](copy-of-a-numbered-part-is-counted-twice.md): A copy of a numbered part was counted twice.
 - [counted-loops-are-never-paused](counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
 - [csv-changes-released-programs](csv-changes-released-programs.md): Programs for 0.1.0 may read a CSV file otherwise since 0.2.0.
 - [csv-data-row-becomes-the-header](csv-data-row-becomes-the-header.md): A row of data was taken for a CSV file's header.
@@ -65,6 +66,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [csv-thousands-between-commas](csv-thousands-between-commas.md): A point for thousands between commas is read as a decimal point.
 - [currency-symbol-race](currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
 - [cut-csv-or-missing-file](cut-csv-or-missing-file.md): A cut CSV file, a missing part and a row of totals are read as sound.
+- [cut-index-is-rewritten-for-ever](cut-index-is-rewritten-for-ever.md): An index that had been cut short was rewritten for ever.
 - [cyclic-deep-to-string-fails-the-run](cyclic-deep-to-string-fails-the-run.md): The text of two arrays that held each other failed the run.
 - [damaged-index-goes-unreported](damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
 - [damaged-parquet-reads-as-other-values](damaged-parquet-reads-as-other-values.md): A changed bit in a Parquet file could be read as other values.
@@ -124,6 +126,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-futures-stall-checkpoint](forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [found-left-on-begins-a-second-cluster](found-left-on-begins-a-second-cluster.md): `--found` that was left on began a second cluster.
 - [founder-that-missed-the-start-counts-as-lost](founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
+- [full-disk-cannot-be-removed-after-a-hold](full-disk-cannot-be-removed-after-a-hold.md): A node with a full disk could not be removed after a hold.
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-is-blamed-on-the-caller](full-disk-is-blamed-on-the-caller.md): A full disk under `--out` was reported as bad usage.
 - [full-disk-keeps-a-node-down](full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
@@ -272,6 +275,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [name-server-outage-stops-a-node-for-good](name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
 - [names-of-deep-children-fill-the-heap](names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
 - [naming-the-own-archive-takes-no-report-back](naming-the-own-archive-takes-no-report-back.md): The rule deleted a run that `idem archive` had found damaged.
+- [nested-duration-is-read-as-microseconds](nested-duration-is-read-as-microseconds.md): A duration in a struct or a list was still read as a number.
 - [nested-futures-resend-history](nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [new-folders-vanish-in-a-power-cut](new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
@@ -394,6 +398,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-reports-sound-results-as-lost](recovery-reports-sound-results-as-lost.md): On a sound cluster, a recovery reported saved results as being on no disk.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [recovery-shuffles-a-finished-runs-results](recovery-shuffles-a-finished-runs-results.md): A recovery that made a new group changed the order of a run's results.
+- [recovery-takes-a-bare-mount-point-for-the-archive](recovery-takes-a-bare-mount-point-for-the-archive.md): A recovery took a bare mount point for the archive.
 - [recut-result-never-reaches-the-index](recut-result-never-reaches-the-index.md): A result that is computed again in other chunks never reaches an index.
 - [reducer-changes-a-shared-row](reducer-changes-a-shared-row.md): A reducer that returned its second argument spoiled a shared row.
 - [reducer-shows-the-workers](reducer-shows-the-workers.md): A reducer with identity hashes gave other bytes with other workers.
