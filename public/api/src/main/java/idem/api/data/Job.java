@@ -5,6 +5,7 @@ import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +75,7 @@ record Job(Object code, List<Object> captured, long[] fingerprints, Rows left, R
 
     /** Does such a task's work in the calling object, which can send rows as they are made. It returns the last piece. */
     static Rows computeInPieces(
-            Closure work, long[] fingerprints, Rows left, Rows right, boolean repeatsRight, Pieces.Taker taker) {
+            Closure work, long[] fingerprints, Rows left, Rows right, boolean repeatsRight, Consumer<Rows> taker) {
         var job = new Job(
                 work.code(),
                 List.of(),
@@ -87,7 +88,7 @@ record Job(Object code, List<Object> captured, long[] fingerprints, Rows left, R
         return job.compute(opened, PIECE_BYTES, taker);
     }
 
-    private Rows compute(Work work, long pieceBytes, Pieces.@Nullable Taker taker) {
+    private Rows compute(Work work, long pieceBytes, @Nullable Consumer<Rows> taker) {
         Watch watch = Watch.ofCaptures(work.functions(), fingerprints);
         Rows rows;
         if (work.fansOut()) {

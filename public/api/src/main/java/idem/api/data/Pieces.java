@@ -2,14 +2,11 @@ package idem.api.data;
 
 import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a task's output, and hands it over in pieces of about so many bytes. Only a {@code flatMap} can make more than its cut allows for. */
 final class Pieces implements Sink {
-    interface Taker {
-        void take(Rows piece);
-    }
-
     /** Ends a task whose output is too large to return. None of the program's code is between its throw and its catch. */
     @SuppressWarnings("serial")
     static final class Overflow extends RuntimeException {}
@@ -20,13 +17,16 @@ final class Pieces implements Sink {
     private final Tail tail;
     private final Watch watch;
     private final long pieceBytes;
-    private final @Nullable Taker taker;
+
+    /** With a type of the JDK's here, the check follows no path from a task to the worker's waits, which would cost stack walks. */
+    private final @Nullable Consumer<Rows> taker;
+
     private Tail.Output output;
     private int weighedRows;
     private long bytes;
 
     /** Without a {@code taker}, it throws an {@link Overflow} once it has a piece. */
-    Pieces(Tail tail, Watch watch, long pieceBytes, @Nullable Taker taker) {
+    Pieces(Tail tail, Watch watch, long pieceBytes, @Nullable Consumer<Rows> taker) {
         this.tail = tail;
         this.watch = watch;
         this.pieceBytes = pieceBytes;
@@ -45,7 +45,7 @@ final class Pieces implements Sink {
                 if (taker == null) {
                     throw new Overflow();
                 }
-                taker.take(finish());
+                taker.accept(finish());
             }
         }
     }
