@@ -7,6 +7,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-new-leader-obeys-a-stale-verdict](a-new-leader-obeys-a-stale-verdict.md): A new leader obeyed a stale verdict, and told its client nothing.
 - [a-pause-fails-runs-that-share-a-node](a-pause-fails-runs-that-share-a-node.md): A pause failed runs that shared a node.
 - [a-pause-fills-the-disks-for-good](a-pause-fills-the-disks-for-good.md): The copies that were made while one node was paused filled the other disks.
+- [a-replayed-publisher-loses-its-failover](a-replayed-publisher-loses-its-failover.md): The trace no longer named a lost publisher's node.
 - [a-thread-for-each-offloaded-task](a-thread-for-each-offloaded-task.md): A thread for each offloaded task held nodes up on a busy machine.
 - [abandoned-history-is-elected-after-a-recovery](abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.

@@ -14,6 +14,8 @@ import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.trace.ResultTrace;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,9 @@ final class ResultCommitter {
     private final SavedNames savedNames = new SavedNames();
     private final SavesUnderWay saves = new SavesUnderWay();
     private final Set<Chunk> chunksUnderWay = new HashSet<>();
+
+    /** When each shard published the latest result whose trace has been proposed. */
+    private final Map<Integer, Long> tracedUsByShard = new HashMap<>();
 
     private @Nullable ExecutionState execution;
 
@@ -183,13 +189,16 @@ final class ResultCommitter {
 
     private void saveIfAdmitted(int node, Report.Published published) {
         boolean isAdmitted = gate.admits(node, published, saved());
-        Report.Published news = withoutSaved(isAdmitted ? published : gate.repeats(published, saved()));
-        if (news.results().isEmpty()) {
+        Report.Published offered = isAdmitted ? published : gate.repeats(published, saved());
+        Report.Published news = withoutSaved(offered);
+        List<ResultTrace> traces = tracesToSave(offered, news);
+        if (news.results().isEmpty() && traces.isEmpty()) {
             if (isAdmitted) {
                 receipts.applied(node, published);
             }
         } else if (saves.begin(node, published)) {
-            var command = new RunCommand.Save(news.shard(), news.incarnation(), news.results(), news.traces());
+            var command = new RunCommand.Save(news.shard(), news.incarnation(), news.results(), traces);
+            traces.forEach(trace -> tracedUsByShard.merge(news.shard(), trace.publishedUs(), Math::max));
             record(command, node, news.shard(), news.incarnation(), fate -> {
                 saves.end(published, fate != Fate.APPLIED);
                 if (isAdmitted && fate != Fate.TOO_FEW_COPIES) {
@@ -198,6 +207,18 @@ final class ResultCommitter {
                 takeTurns();
             });
         }
+    }
+
+    /** A replay's results may all be saved already, but only their traces say what the recovery took. Those are proposed once. */
+    private List<ResultTrace> tracesToSave(Report.Published offered, Report.Published news) {
+        if (offered.incarnation() == ExecutionState.FIRST_INCARNATION) {
+            return news.traces();
+        }
+        long tracedUs = tracedUsByShard.getOrDefault(offered.shard(), Long.MIN_VALUE);
+        Set<String> names = news.traces().stream().map(ResultTrace::name).collect(Collectors.toSet());
+        return offered.traces().stream()
+                .filter(trace -> trace.publishedUs() > tracedUs || names.contains(trace.name()))
+                .toList();
     }
 
     /** Keeps a result that would disagree with the saved one, mend it, or end the keeping of chunks that a replay has stored again. */

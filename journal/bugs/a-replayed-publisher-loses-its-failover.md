@@ -1,0 +1,13 @@
+# The trace no longer named a lost publisher's node
+
+**Found by** `TraceTest`, before any release had it.
+
+**How it showed.** When the node of an object that publishes was killed, the time of the failover was called untraced.
+
+**Cause.** A restored shard first publishes again what is saved already, and the first of those traces has the failover. The coordinator had ceased to propose saved results, and left their traces out with them.
+
+**Fix.** `ResultCommitter` proposes a replay's traces once, without the results.
+
+**Test.** `TraceTest.aKilledNodeIsNamedForAsLongAsItHeldTheRunUp`, with the scribe.
+
+**Cost.** An entry for each report of a replay's results, which names no blob.
