@@ -25,6 +25,7 @@ public final class ErrorTrials {
     /** These come last in the leader's tick, and in a round of repair. */
     static final String[] LAST_STEPS = {"cluster/leader/nodes/NodeReaper.tick", "cluster/store/LayerRepairer.copyMore"};
 
+    static final String REPAIR = "cluster/store/Repairer.shortOfCopies";
     static final String COPY = "cluster/store/LayerRepairer.copy";
     static final String COLLECTION = "cluster/store/Collector.collect";
 
@@ -85,6 +86,15 @@ public final class ErrorTrials {
             loseAndDrain(simulation);
             simulation.await("the duty did not throw", 100 * Timeline.SECOND, () -> Plants.thrown() > 0);
             simulation.await("the duty did not go on", 100 * Timeline.SECOND, () -> Plants.callsSinceThrow(place) > 1);
+            if (place.equals(REPAIR)) {
+                // The run must end without repair, but the cluster can come to rest only with it.
+                simulation.await(
+                        "the run did not stop",
+                        600 * Timeline.SECOND,
+                        () -> simulation.client.stopped().isPresent());
+                assertThat(LAST_STEPS).allMatch(step -> Plants.callsSinceThrow(step) > 1, "goes on meanwhile");
+                Plants.disarm();
+            }
             String verdict = verdictOf(simulation);
             assertThat(LAST_STEPS).allMatch(step -> Plants.callsSinceThrow(step) > 1, "goes on");
             assertThat(leaderships.get()).as("the leaderships").isLessThanOrEqualTo(MOST_LEADERSHIPS);

@@ -18,7 +18,7 @@ class ThrowingDutiesTest {
     private static final List<String> BESIDE_THE_RUN = List.of(
             "cluster/store/LayerRepairer.copyMore",
             "cluster/store/LayerRepairer.copy",
-            "cluster/store/Repairer.shortOfCopies",
+            ErrorTrials.REPAIR,
             "cluster/store/Collector.collect",
             "cluster/store/Trimmer.trim",
             "cluster/store/DiskLister.listAfter",

@@ -75,6 +75,10 @@ public final class Plants {
         return REACHED.contains(place);
     }
 
+    public static synchronized void disarm() {
+        mostThrows = 0;
+    }
+
     public static synchronized int thrown() {
         return thrown;
     }
