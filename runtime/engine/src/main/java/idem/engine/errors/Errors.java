@@ -1,6 +1,7 @@
 package idem.engine.errors;
 
 import java.lang.System.Logger.Level;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -41,6 +42,10 @@ public final class Errors {
     /** Logs an error that the caller outlives. One that repeats is counted, and printed ever more rarely. */
     public static void report(String what, Throwable thrown) {
         Throwable error = unwrap(thrown);
+        if (error instanceof CancellationException) {
+            // Whatever the step belonged to has been closed.
+            return;
+        }
         BiConsumer<String, Throwable> witness = WITNESS.get();
         if (witness != null) {
             witness.accept(what, error);
