@@ -104,6 +104,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [endless-wiring-on-s3-input-blocks-other-submissions](endless-wiring-on-s3-input-blocks-other-submissions.md): With input in S3, an endless wiring held up other submissions for half an hour.
 - [equal-deferreds-become-one](equal-deferreds-become-one.md): Two Deferreds of equal values became one.
 - [excel-title-is-refused-once-a-field-is-empty](excel-title-is-refused-once-a-field-is-empty.md): A title of one cell was refused once a row had only one field.
+- [expired-minio-keys-still-fail-a-run](expired-minio-keys-still-fail-a-run.md): Expired keys still failed a run on MinIO.
 - [expired-s3-keys-fail-a-run](expired-s3-keys-fail-a-run.md): Temporary keys that expired failed a run for good.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
@@ -204,6 +205,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
 - [key-retry-fails-once-its-input-run-is-deleted](key-retry-fails-once-its-input-run-is-deleted.md): A retry with a key was refused once the run of its `--input-from` had been deleted.
 - [key-retry-needs-a-twin-node](key-retry-needs-a-twin-node.md): A retry with a key was refused for what only a new run needs.
+- [key-retry-with-set-after-a-deletion](key-retry-with-set-after-a-deletion.md): A retry is refused if `--set` changes a deleted run's settings.
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-starts-a-second-run-beside-a-replaced-disk](key-starts-a-second-run-beside-a-replaced-disk.md): A key started a second run once the disk that knew the first had failed to mount.
 - [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
@@ -502,6 +504,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [s3-run-fails-though-the-bucket-keeps-the-null-version](s3-run-fails-though-the-bucket-keeps-the-null-version.md): A replaced object failed a run, though the bucket had kept it.
 - [s3-same-etag-is-stale](s3-same-etag-is-stale.md): `--reuse` and `--key` gave the old result for an object with new bytes.
 - [s3-upload-hangs-on-a-silent-server](s3-upload-hangs-on-a-silent-server.md): An upload to S3 had no timeout while it sent.
+- [s3-wiring-gets-the-limit-without-the-compiler](s3-wiring-gets-the-limit-without-the-compiler.md): A sound wiring on S3 was refused as endless.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [saved-result-comes-back-unconfirmed](saved-result-comes-back-unconfirmed.md): A client heard of a run's end before any index had it.

@@ -8,6 +8,6 @@
 
 **Fix.** The client sends its own limit, which counts if the node's wiring is the only one, up to those 30 minutes. So the error's advice to raise the limit works too. A node still wires one program at a time, since each may need all its memory, so another submission can wait for that minute.
 
-**Test.** `BucketInputTest.aNodeGivesUpAnEndlessWiringWhenAClientWould`.
+**Test.** `BucketInputTest.aNodeGivesUpAnEndlessWiringAfterTwiceAClientsLimit`.
 
 **Cost.** A wiring on input in S3 that computes for over a minute needs `-Didem.check.seconds`, as on a folder.

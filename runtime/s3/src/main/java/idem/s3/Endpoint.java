@@ -92,8 +92,8 @@ final class Endpoint {
         }
     }
 
-    private static String adviceOn(SdkException failure) {
-        if (failure instanceof AwsServiceException answer && EXPIRED_KEYS.contains(codeOf(answer))) {
+    private String adviceOn(SdkException failure) {
+        if (failure instanceof AwsServiceException answer && findsKeysExpired(answer)) {
             return "the temporary keys have expired, so start the process that asked again with new ones";
         }
         return mayPass(failure) && Objects.equals(failure.numAttempts(), MOST_ATTEMPTS)
@@ -102,25 +102,31 @@ final class Endpoint {
     }
 
     /** The SDK's circuit breaker would give a command with many requests fewer tries for each. */
-    private static RetryStrategy retries() {
+    private RetryStrategy retries() {
         return StandardRetryStrategy.builder()
                 .maxAttempts(MOST_ATTEMPTS)
                 .backoffStrategy(BackoffStrategy.exponentialDelayWithoutJitter(FIRST_PAUSE, Duration.ofMinutes(1)))
                 .circuitBreakerEnabled(false)
                 .useClientDefaults(false)
-                .retryOnException(Endpoint::mayPass)
+                .retryOnException(this::mayPass)
                 .build();
     }
 
     /** After a refusal for this machine's clock, the SDK signs with the server's time. */
-    private static boolean mayPass(Throwable failure) {
+    private boolean mayPass(Throwable failure) {
         return !(failure instanceof AwsServiceException answer)
                 || answer.isRetryableException()
                 || answer.isThrottlingException()
                 || answer.isClockSkewException()
-                || EXPIRED_KEYS.contains(codeOf(answer))
+                || findsKeysExpired(answer)
                 || PASSING_STATUSES.contains(answer.statusCode())
                 || PASSING_CODES.contains(codeOf(answer));
+    }
+
+    /** MinIO forgets a temporary key once it has expired. */
+    private boolean findsKeysExpired(AwsServiceException answer) {
+        return EXPIRED_KEYS.contains(codeOf(answer))
+                || (keys instanceof AwsSessionCredentials && codeOf(answer).equals("InvalidAccessKeyId"));
     }
 
     private static Kind kindOf(SdkException failure) {

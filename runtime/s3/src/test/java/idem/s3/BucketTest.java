@@ -101,10 +101,12 @@ class BucketTest {
         assertThat(bucket().read("a", 0, 3)).isEqualTo(ABC);
     }
 
-    @Test
-    void keysThatHaveExpiredAreNoFinalRefusal() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ExpiredToken", "InvalidAccessKeyId"})
+    void keysThatHaveExpiredAreNoFinalRefusal(String code) {
+        environment.put("AWS_SESSION_TOKEN", "token");
         for (int attempt = 0; attempt < 6; attempt++) {
-            answer(400, "<Error><Code>ExpiredToken</Code></Error>");
+            answer(400, "<Error><Code>" + code + "</Code></Error>");
         }
 
         assertThatThrownBy(() -> bucket().read("a", 0, 3))

@@ -239,12 +239,12 @@ class BucketInputTest {
     }
 
     @Test
-    void aNodeGivesUpAnEndlessWiringWhenAClientWould() throws Exception {
+    void aNodeGivesUpAnEndlessWiringAfterTwiceAClientsLimit() throws Exception {
         Jars.pack(Path.of("target/test-classes"), "idem/samples/EndlessWiring", jar);
         put("in/claims", 10);
         found(1);
 
-        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in")).contains("did not finish in 60 s");
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in")).contains("did not finish in 120 s");
     }
 
     @Test

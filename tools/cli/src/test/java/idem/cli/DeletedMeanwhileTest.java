@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cli.archive.Archive;
 import idem.cli.archive.Archiver;
 import idem.cli.archive.ObjectStore;
@@ -84,5 +85,19 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         assertThat(Invocation.of(submit).exitCode())
                 .as("the exit code of the retry without the file")
                 .isEqualTo(2);
+    }
+
+    @Test
+    @OpenBug(name = "key-retry-with-set-after-a-deletion", symptom = "had another input")
+    void aRetryThatChangesTheDeletedRunsSettingsGoesOn() throws Exception {
+        found(1, archive());
+        Path jar = folder.resolve("maker.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/SettingsMaker", jar);
+        idem(0, "submit", jar);
+        idem(0, "submit", jar, "--input-from=1", "--set=rate=3", "--key=nightly");
+        idem(0, "delete", 1);
+
+        assertThat(idem(0, "submit", jar, "--input-from=1", "--set=rate=3", "--key=nightly"))
+                .contains("had that key already");
     }
 }

@@ -53,6 +53,9 @@ public final class Rewirer {
     /** For a wiring that has ended once, but perhaps with a raised limit, and with the optimizing compiler. */
     private static final Duration WIRING_LIMIT = Duration.ofMinutes(30);
 
+    /** This process lacks the optimizing compiler. */
+    private static final int SLOWER_THAN_A_CLIENT = 2;
+
     sealed interface Call {
         record Fetch(BlobRef blob) implements Call {}
 
@@ -130,7 +133,8 @@ public final class Rewirer {
         Originals code = SecondCheck.decode(sent);
         ProgramSource source = claim == null ? ProgramSource.of(code) : claim.source(code);
         Duration limit = request.terms().isOnly()
-                ? Duration.ofMillis(Math.min(request.terms().limitMs(), WIRING_LIMIT.toMillis()))
+                ? Duration.ofMillis(Math.min(request.terms().limitMs(), WIRING_LIMIT.toMillis() / SLOWER_THAN_A_CLIENT))
+                        .multipliedBy(SLOWER_THAN_A_CLIENT)
                 : WIRING_LIMIT;
         CheckedProgram program = Verifier.check(source, listed.open(this::fetch), limit);
         WiringFiles files = listed.handingOver(program.input());
