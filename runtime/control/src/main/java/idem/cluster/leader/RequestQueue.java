@@ -154,7 +154,12 @@ final class RequestQueue {
     private static boolean isOneAct(Request request) {
         return switch (Calls.unwrap(request)) {
             case Request.Command command -> command.id() != null;
-            case Request.Join _, Request.Submit _, Request.Delete _, Request.Restore _, Request.Mend _ -> true;
+            case Request.Join _,
+                    Request.Submit _,
+                    Request.Cancel _,
+                    Request.Delete _,
+                    Request.Restore _,
+                    Request.Mend _ -> true;
             default -> false;
         };
     }

@@ -1,8 +1,9 @@
 package idem.cluster.disks;
 
+import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.Leader;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +24,8 @@ enum Stage {
 
     /** Enough for a snapshot, after which the log is trimmed. */
     private static final int PADDING_ENTRIES = 1100;
+
+    private static final int PADDING_CLIENTS = 8;
 
     static List<Stage> upTo(Stage last) {
         return List.of(values()).subList(0, last.ordinal() + 1);
@@ -67,16 +70,18 @@ enum Stage {
 
     /** Cancelling a run that has stopped logs an entry, and changes nothing. */
     private static void padUntilSnapshot(Site site) throws InterruptedException, ExecutionException {
-        List<Callable<Void>> entries = new ArrayList<>();
-        while (entries.size() < PADDING_ENTRIES) {
-            entries.add(() -> {
-                site.client.cancel(1);
-                return null;
-            });
-        }
-        try (ExecutorService clients = Executors.newFixedThreadPool(64)) {
-            for (Future<Void> entry : clients.invokeAll(entries)) {
-                entry.get();
+        // One client's equal requests would share an entry while they are under way together.
+        Callable<Void> share = () -> {
+            try (ClusterClient client = site.newClient()) {
+                for (int entry = 0; entry < Math.ceilDiv(PADDING_ENTRIES, PADDING_CLIENTS); entry++) {
+                    client.cancel(1);
+                }
+            }
+            return null;
+        };
+        try (ExecutorService clients = Executors.newFixedThreadPool(PADDING_CLIENTS)) {
+            for (Future<Void> done : clients.invokeAll(Collections.nCopies(PADDING_CLIENTS, share))) {
+                done.get();
             }
         }
         // A snapshot that failed is tried again at the next entry.
