@@ -1,6 +1,7 @@
 # Bugs
 Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The manual lists [those that are still open](../../docs/known-issues.md).
 - [a-backup-copy-drives-the-original](a-backup-copy-drives-the-original.md): `cluster up` and `down` on a copy of a running cluster drove the original.
+- [a-call-lost-in-a-reset-waits-a-second](a-call-lost-in-a-reset-waits-a-second.md): A call that a reset had lost waited a second.
 - [a-crowd-of-joins-lets-nobody-join](a-crowd-of-joins-lets-nobody-join.md): A crowd of joins let nobody join.
 - [a-fault-gathers-the-run](a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
 - [a-majority-waits-for-one-dead-voter](a-majority-waits-for-one-dead-voter.md): A majority with sound disks waited for one dead voter.

@@ -72,6 +72,10 @@ final class PeerSession {
 
     private long resumedMs;
     private int resumesLeft;
+
+    /** Until then, a loss is put down to the last reset that either end has seen. */
+    private long resetLastsUntilMs;
+
     private long changedMs;
     private long penaltyMs;
     private long shortcutTriedMs;
@@ -128,6 +132,9 @@ final class PeerSession {
         if (kind != Frame.Kind.SCOUT_BACK || scoutCameBack(Path.back(envelope.stops(), hop))) {
             confirm(envelope);
         }
+        if (kind == Frame.Kind.RESUME) {
+            noteReset();
+        }
         if (kind == Frame.Kind.RESUME && confirmed < sent) {
             resume(Frame.Kind.SCOUT, MOST_RESUMES_AGAIN);
         }
@@ -138,6 +145,7 @@ final class PeerSession {
         boolean first = path.firstHop().equals(hop);
         if (wasOpen && (first || receipts.cameThrough(hop)) && isWorthSeeking()) {
             follow(latest);
+            noteReset();
             resume(Frame.Kind.RESUME, MOST_RESUMES_AGAIN);
         } else if (first && search == null && confirmed < sent) {
             search = new PathSearch(self, peer, limits);
@@ -174,7 +182,8 @@ final class PeerSession {
         }
         lossUnreported = false;
         lossReportedNs = links.loop().nanoTime();
-        calls.giveUpAfter(patienceMs());
+        // What a reset has lost can't come late, as what took an earlier path can.
+        calls.giveUpAfter(limits.nowMs() < resetLastsUntilMs ? RESUME_AGAIN_MS : patienceMs());
         return true;
     }
 
@@ -216,6 +225,10 @@ final class PeerSession {
         } else if (!open || (wasUsual && hubsMoved && !path.equals(usual))) {
             change(usual);
         }
+    }
+
+    private void noteReset() {
+        resetLastsUntilMs = limits.nowMs() + MOST_RESUMES_AGAIN * RESUME_AGAIN_MS;
     }
 
     private void resume(Frame.Kind signal, int repeats) {
