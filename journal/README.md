@@ -269,6 +269,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [tests-that-decide](tests-that-decide.md): what became of the tests that passed either way, and of those that had been loosened.
 - [the-shape-of-the-manual](the-shape-of-the-manual.md): the README's first screen, an order of reading, and what a reading against the code found.
 - [what-0.3.0-added](what-0.3.0-added.md): the lines that each module gained and lost since 0.2.0, and what is left to delete.
+- [leads-after-0.3.0](leads-after-0.3.0.md): what the testers of those fixes saw once or only read, and the tests that became looser.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).
