@@ -1,6 +1,6 @@
 # Leads that the fixes after 0.3.0 left
 
-Eight testers tried the release and the first fixes on real processes, all on one overloaded machine, so they confirmed no limit of time. Each of their finds has a page in [bugs](bugs/README.md). These are what they saw once or only read. None has a script or a test yet.
+Seven testers tried the release and the first fixes on real processes, all on one overloaded machine, so they confirmed no limit of time. Each of their finds has a page in [bugs](bugs/README.md). These are what they saw once or only read. None has a script or a test yet.
 
 ## Answers and saved data
 
