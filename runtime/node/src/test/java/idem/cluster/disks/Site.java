@@ -57,7 +57,7 @@ final class Site implements AutoCloseable {
     Site(int founders, ToIntBiFunction<FaultyDisk, Call> errors) throws IOException {
         addresses = FreePorts.onLoopback(founders + 1);
         config = ClusterConfig.onLoopback(addresses.subList(0, founders));
-        client = newClient();
+        client = ClusterClient.connect(config, PATIENCE);
         for (Address address : addresses) {
             disks.add(new FaultyDisk(root.resolve("disk-" + address.port()), powered, errors));
         }
@@ -152,10 +152,6 @@ final class Site implements AutoCloseable {
         while (!areAllRunning()) {
             Thread.sleep(POLL);
         }
-    }
-
-    ClusterClient newClient() {
-        return ClusterClient.connect(config, PATIENCE);
     }
 
     /** Waits until every node that should be up is live, and every one of them has a replica that serves. */

@@ -1,9 +1,10 @@
 package idem.cluster.disks;
 
-import idem.cluster.client.ClusterClient;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import idem.cluster.protocol.Leader;
 import java.io.IOException;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -24,8 +25,6 @@ enum Stage {
 
     /** Enough for a snapshot, after which the log is trimmed. */
     private static final int PADDING_ENTRIES = 1100;
-
-    private static final int PADDING_CLIENTS = 8;
 
     static List<Stage> upTo(Stage last) {
         return List.of(values()).subList(0, last.ordinal() + 1);
@@ -68,20 +67,19 @@ enum Stage {
         }
     }
 
-    /** Cancelling a run that has stopped logs an entry, and changes nothing. */
+    /** Cancelling a run that has stopped, or never was, logs an entry, and changes nothing. Equal cancels that come together share one. */
     private static void padUntilSnapshot(Site site) throws InterruptedException, ExecutionException {
-        // One client's equal requests would share an entry while they are under way together.
-        Callable<Void> share = () -> {
-            try (ClusterClient client = site.newClient()) {
-                for (int entry = 0; entry < Math.ceilDiv(PADDING_ENTRIES, PADDING_CLIENTS); entry++) {
-                    client.cancel(1);
-                }
-            }
-            return null;
-        };
-        try (ExecutorService clients = Executors.newFixedThreadPool(PADDING_CLIENTS)) {
-            for (Future<Void> done : clients.invokeAll(Collections.nCopies(PADDING_CLIENTS, share))) {
-                done.get();
+        List<Callable<Void>> entries = new ArrayList<>();
+        while (entries.size() < PADDING_ENTRIES) {
+            long absent = 1_000_000L + entries.size();
+            entries.add(() -> {
+                assertThatThrownBy(() -> site.client.cancel(absent)).hasMessageContaining("there is no run " + absent);
+                return null;
+            });
+        }
+        try (ExecutorService clients = Executors.newFixedThreadPool(64)) {
+            for (Future<Void> entry : clients.invokeAll(entries)) {
+                entry.get();
             }
         }
         // A snapshot that failed is tried again at the next entry.
