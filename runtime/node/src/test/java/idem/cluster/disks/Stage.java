@@ -1,5 +1,7 @@
 package idem.cluster.disks;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import idem.cluster.protocol.Leader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,12 +67,13 @@ enum Stage {
         }
     }
 
-    /** Cancelling a run that has stopped logs an entry, and changes nothing. */
+    /** Cancelling a run that has stopped, or never was, logs an entry, and changes nothing. Equal cancels that come together share one. */
     private static void padUntilSnapshot(Site site) throws InterruptedException, ExecutionException {
         List<Callable<Void>> entries = new ArrayList<>();
         while (entries.size() < PADDING_ENTRIES) {
+            long absent = 1_000_000L + entries.size();
             entries.add(() -> {
-                site.client.cancel(1);
+                assertThatThrownBy(() -> site.client.cancel(absent)).hasMessageContaining("there is no run " + absent);
                 return null;
             });
         }
