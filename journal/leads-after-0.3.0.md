@@ -40,4 +40,4 @@ Seven testers tried the release and the first fixes on real processes, all on on
 | `SmallRunsTest` | The serial of a run that the outline leaves out. |
 | `ThrowingDutiesTest` | That a cluster settles while its repair throws for ever. It is new, and nobody else has checked this change. |
 
-The sweep of disk faults now pads its log through eight clients, since one client's equal requests share an entry. Nobody else has checked that either.
+The sweep of disk faults now pads its log with distinct cancels, since equal requests share an entry.
