@@ -266,6 +266,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [method-named-like-a-resume-copy](method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
 - [missed-hold-stays-forgotten](missed-hold-stays-forgotten.md): A hold that a recovery had missed stayed forgotten.
 - [missed-old-hold-loses-to-a-tombstone](missed-old-hold-loses-to-a-tombstone.md): A hold of version 0.2.0 that a recovery missed does not save its run.
+- [move-drops-the-turns-that-show-a-twins-error](move-drops-the-turns-that-show-a-twins-error.md): A later move of a shard hid the object that differed from its twin.
 - [move-drops-work-done-ahead](move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
 - [moved-founder-never-joins](moved-founder-never-joins.md): A founder that moved had a seat, and never joined.
 - [moved-object-waits-for-a-dropped-array](moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.

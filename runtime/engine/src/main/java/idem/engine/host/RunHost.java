@@ -19,12 +19,14 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.Report.OutOfMemory.Strain;
 import idem.engine.protocol.StandbyState;
+import idem.engine.protocol.TurnEnd;
 import idem.engine.replay.Replayer;
 import idem.engine.replay.Sample;
 import idem.engine.reuse.CacheMessage;
 import idem.engine.reuse.TaskCache;
 import idem.engine.run.RunState;
 import idem.engine.scheduling.ShardScheduler;
+import idem.engine.serving.FormerTurns;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardCancellation;
 import idem.engine.shard.ShardEnvironment;
@@ -95,6 +97,7 @@ public final class RunHost implements AutoCloseable {
     private final @Nullable TaskCache cache;
     private final UncommittedBytes backlog;
     private final Runners runners = new Runners();
+    private final FormerTurns formerTurns = new FormerTurns();
     private final Ownership ownership = new Ownership();
     private final Lifecycle lifecycle = new Lifecycle();
     private final CheckpointCosts checkpointCosts = new CheckpointCosts();
@@ -558,12 +561,7 @@ public final class RunHost implements AutoCloseable {
             case Direction.TakeSample order ->
                 Errors.survive(CHECKING, () -> spotChecker.begin(order).ifPresent(this::offerTo));
             case Direction.Replay asked -> Errors.survive(CHECKING, () -> spotChecker.replay(asked, planFetch));
-            case Direction.SendHistories asked ->
-                asked.shards()
-                        .forEach(index -> runners.tell(
-                                index,
-                                shard -> network.toCoordinator(
-                                        shard.historiesSoFar(asked).toPacket())));
+            case Direction.SendHistories asked -> sendHistories(asked);
             case Direction.Borrowers named -> {
                 lend(() -> lender.see(named));
                 reporter.see(named);
@@ -623,6 +621,20 @@ public final class RunHost implements AutoCloseable {
         return new TaskBacklog(TaskBacklog.lendableNs(runners.all()), borrower.owedNs(), cores - busyCores);
     }
 
+    /** The turns of the shards that have left go with the first answer. */
+    private void sendHistories(Direction.SendHistories asked) {
+        for (int index : asked.shards()) {
+            boolean isFirst = index == asked.shards().getFirst();
+            runners.tell(index, shard -> {
+                Report.Histories own = shard.historiesSoFar(asked);
+                List<TurnEnd> former = isFirst ? formerTurns.latest(asked.untilUs(), asked.mostTurns()) : List.of();
+                List<TurnEnd> turns =
+                        Stream.concat(own.turns().stream(), former.stream()).toList();
+                network.toCoordinator(new Report.Histories(own.soFar(), turns).toPacket());
+            });
+        }
+    }
+
     private void see(Direction.View view) {
         int epoch = view.standing().epoch();
         if (view.since() > ownership.epoch() || lifecycle.isBeforeItsTime(epoch)) {
@@ -641,7 +653,7 @@ public final class RunHost implements AutoCloseable {
                 adopter.adopt(view);
                 noteTenants();
                 if (logsTurns) {
-                    runners.tellAll(Shard::logTurns);
+                    runners.tellAll(shard -> shard.logTurns(formerTurns));
                 }
             });
         } else {

@@ -4,9 +4,7 @@ import idem.engine.channels.ChannelTap;
 import idem.engine.protocol.TurnEnd;
 import idem.engine.trace.RunClock;
 import idem.verifier.program.ObjectIds;
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,30 +21,33 @@ public final class TurnLog implements TurnObserver {
     private final RunClock clock;
     private final Map<Long, ChannelTap> taps = new HashMap<>();
     private final BitSet tappedFromBirth = new BitSet();
-    private final Deque<TurnEnd> turns = new ArrayDeque<>();
+    private final FormerTurns.Stay stay;
     private @Nullable ChannelTap current;
     private long beganUs;
     private long sentBefore;
 
-    private TurnLog(Population population, RunClock clock) {
+    private TurnLog(Population population, RunClock clock, FormerTurns.Stay stay) {
         this.population = population;
         this.clock = clock;
+        this.stay = stay;
     }
 
-    public static void attach(Population population, RunClock clock) {
+    public static void attach(Population population, RunClock clock, FormerTurns keeper) {
         if (population.observer == null) {
-            population.observer = new TurnLog(population, clock);
+            population.observer = new TurnLog(population, clock, keeper.begin());
+        }
+    }
+
+    /** Leaves the log, if there is one, to the node. The shard must take no more turns. */
+    public static void leave(Population population) {
+        if (population.observer instanceof TurnLog log) {
+            log.stay.leftUs = log.clock.nowUs();
         }
     }
 
     /** Lists at {@code most} so many of the last turns to have ended by then. */
     static List<TurnEnd> latest(Population population, long untilUs, int most) {
-        return population.observer instanceof TurnLog log
-                ? log.turns.reversed().stream()
-                        .filter(turn -> turn.timeUs() <= untilUs)
-                        .limit(most)
-                        .toList()
-                : List.of();
+        return population.observer instanceof TurnLog log ? log.stay.latest(untilUs, most) : List.of();
     }
 
     @Override
@@ -63,10 +64,10 @@ public final class TurnLog implements TurnObserver {
     @Override
     public void endTurn(ActiveObject object) {
         if (current != null && (object.suspended == null || current.sent.count() > sentBefore)) {
-            if (turns.size() == MOST_TURNS) {
-                turns.removeFirst();
+            if (stay.turns.size() == MOST_TURNS) {
+                stay.turns.removeFirst();
             }
-            turns.addLast(new TurnEnd(
+            stay.turns.addLast(new TurnEnd(
                     (int) object.id,
                     object.served,
                     object.suspended == null,

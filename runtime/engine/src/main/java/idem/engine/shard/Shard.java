@@ -25,6 +25,7 @@ import idem.engine.run.Progress;
 import idem.engine.run.RunState;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
+import idem.engine.serving.FormerTurns;
 import idem.engine.serving.ObjectInspector;
 import idem.engine.serving.ObjectSampler;
 import idem.engine.serving.OutcomeReporter;
@@ -362,6 +363,7 @@ public final class Shard {
 
     /** Gives up whatever is being stored. */
     public void dismiss() {
+        TurnLog.leave(parts.population);
         parts.population.dismiss();
         parts.results.cancel();
         var _ = checkpointer.checkpoints.close(-1);
@@ -516,8 +518,8 @@ public final class Shard {
         slices.offerTasksTo(sample);
     }
 
-    public void logTurns() {
-        TurnLog.attach(parts.population, parts.world.trace().clock());
+    public void logTurns(FormerTurns keeper) {
+        TurnLog.attach(parts.population, parts.world.trace().clock(), keeper);
     }
 
     public Report.Histories historiesSoFar(Direction.SendHistories asked) {
