@@ -13,6 +13,7 @@ Seven testers tried the release and the first fixes on real processes, all on on
 | The archive | A run that is disputed after it was archived stays `finished` there. Rot in a folder that keeps a file's time is not noticed. |
 | Disputes | The mark is in no index, so a new group loses it once the disputing run has been deleted. |
 | Exceptions | "A shared value has changed" is now tried again, though it can be the sign of a wrong bit. No tester reached the paths that try again on real nodes. |
+| Twins | The error may name an object that was only sent the difference, if a shard moved before it published, or its old node is lost. |
 | `verify` | With `--allow-incomplete`, tapes are not compared with the reference. |
 | Holds | If copies of the folders run elsewhere and take a hold, originals that restart with no reboot don't know of it. |
 | S3 | An answer of `BucketService` that nobody fetched is given to the next equal request. |
