@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +56,8 @@ final class ResultCommitter {
     private final SavesUnderWay saves = new SavesUnderWay();
     private final Set<Chunk> chunksUnderWay = new HashSet<>();
 
-    /** When each shard published the latest result whose trace has been proposed. */
-    private final Map<Integer, Long> tracedUsByShard = new HashMap<>();
+    /** The latest incarnation of each shard of which a trace has been proposed. */
+    private final Map<Integer, Integer> tracedIncarnations = new HashMap<>();
 
     private @Nullable ExecutionState execution;
 
@@ -198,7 +197,9 @@ final class ResultCommitter {
             }
         } else if (saves.begin(node, published)) {
             var command = new RunCommand.Save(news.shard(), news.incarnation(), news.results(), traces);
-            traces.forEach(trace -> tracedUsByShard.merge(news.shard(), trace.publishedUs(), Math::max));
+            if (!traces.isEmpty()) {
+                tracedIncarnations.put(news.shard(), news.incarnation());
+            }
             record(command, node, news.shard(), news.incarnation(), fate -> {
                 saves.end(published, fate != Fate.APPLIED);
                 if (isAdmitted && fate != Fate.TOO_FEW_COPIES) {
@@ -209,16 +210,10 @@ final class ResultCommitter {
         }
     }
 
-    /** A replay's results may all be saved already, but only their traces say what the recovery took. Those are proposed once. */
+    /** A replay's results may all be saved already, but only their traces say what the recovery took. Its first report shows that. */
     private List<ResultTrace> tracesToSave(Report.Published offered, Report.Published news) {
-        if (offered.incarnation() == ExecutionState.FIRST_INCARNATION) {
-            return news.traces();
-        }
-        long tracedUs = tracedUsByShard.getOrDefault(offered.shard(), Long.MIN_VALUE);
-        Set<String> names = news.traces().stream().map(ResultTrace::name).collect(Collectors.toSet());
-        return offered.traces().stream()
-                .filter(trace -> trace.publishedUs() > tracedUs || names.contains(trace.name()))
-                .toList();
+        int traced = tracedIncarnations.getOrDefault(offered.shard(), ExecutionState.FIRST_INCARNATION);
+        return offered.incarnation() > traced ? offered.traces() : news.traces();
     }
 
     /** Keeps a result that would disagree with the saved one, mend it, or end the keeping of chunks that a replay has stored again. */
