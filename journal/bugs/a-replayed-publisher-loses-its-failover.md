@@ -10,6 +10,6 @@
 
 **Test.** `TraceTest.aKilledNodeIsNamedForAsLongAsItHeldTheRunUp`, with the scribe.
 
-**Cost.** An entry for each report of a replay's results, which names no blob.
+**Cost.** An entry for each restored publisher, which names no blob.
 
 **The first form** proposed an entry for every report of a replay that had newer traces. `ShortPipelineTest` then lost 2.55 s to a fault, against its limit of 2.5 and 2.32 before. Only an incarnation's first report is now proposed for its traces alone, which gives 2.18 s. Part of each difference is the shifted schedule.
