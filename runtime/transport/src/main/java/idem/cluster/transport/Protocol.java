@@ -7,7 +7,7 @@ package idem.cluster.transport;
  */
 public final class Protocol {
     /** Goes up with the first change to a message after a release, which {@code ProtocolShapesTest} notices. */
-    public static final int VERSION = 10;
+    public static final int VERSION = 11;
 
     /** Of the builds from before the protocol had a version. */
     static final int UNNUMBERED = 0;
