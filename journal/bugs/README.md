@@ -255,7 +255,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lone-voter-waits-for-a-removed-partner](lone-voter-waits-for-a-removed-partner.md): A lone voter waited for a partner that had been removed.
 - [long-call-blocks-every-drain](long-call-blocks-every-drain.md): One long call held up the drain of every node of its run.
 - [long-call-makes-its-node-seem-idle](long-call-makes-its-node-seem-idle.md): A node in a long call seemed idle, and was given a lost shard.
-- [long-call-on-a-tight-heap-freezes-other-runs](long-call-on-a-tight-heap-freezes-other-runs.md): A long call on a tight heap all but stops other runs.
+- [long-call-on-a-tight-heap-freezes-other-runs](long-call-on-a-tight-heap-freezes-other-runs.md): A long call on a tight heap all but stopped other runs.
 - [long-call-stops-all-saves-after-a-kill](long-call-stops-all-saves-after-a-kill.md): One object in a long call stopped all of a run's saves after any kill.
 - [long-delay-keeps-the-cluster-unsettled](long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
 - [long-delay-outlasts-the-clients-patience](long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
@@ -604,6 +604,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [task-results-fill-the-heap](task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
+- [the-wrong-run-is-stopped](the-wrong-run-is-stopped.md): A harmless run was stopped just after a greedy one.
 - [tied-roll-call-delays-a-verdict](tied-roll-call-delays-a-verdict.md): A tied roll call delayed a verdict.
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
 - [translated-errors-hide-a-refusal](translated-errors-hide-a-refusal.md): In another language, a refused connection was not recognised.

@@ -1,9 +1,15 @@
-# A long call on a tight heap all but stops other runs
+# A long call on a tight heap all but stopped other runs
 
-**Found by.** An independent review of 0.3.0.
+**Found by** an independent review of 0.3.0.
 
-**How it shows.** One run holds a third of the heap, inside a stream of the JDK's. A second run, with two seconds of work and a free core, had not ended after 100 s.
+**How it showed.** One run held a third of the heap, inside a stream of the JDK's. A second run, with two seconds of work and a free core, had not ended after 100 s.
 
-**Cause.** On a tight heap `MemoryGuard` has runs take turns, and before each it waits 2 s for the one that can't rest. The others get 20 ms in every 6 s.
+**Cause.** On a tight heap `MemoryGuard` has runs take turns, and before each it waited 2 s for the one that can't rest. The others got 20 ms in every 6 s.
+Reading showed two more faults of the same round robin. A run of many calls of a second or two got a hundred times the others' time, and priorities counted for nothing.
 
-**Open,** and not yet attempted. The guard should not wait again for a run that is still in the same call, but then it needs another way to tell whose growth it sees. `MemoryGuardTest` has a case that is expected to fail.
+**Fix.** `CoreTurns` waits for a task once. One that is still running after 2 s is *overdue*, and the others take their turns beside it. Each turn goes to the run with work that has had least time for its weight, and an overrun is charged in full.
+On a full heap the guard still holds all runs and watches for 2 s, so an overdue task that is what grows is still the one that is blamed.
+
+**Test.** `MemoryGuardTest.aLongCallOnATightHeapLeavesOtherRunsTheirCores` has lost its mark, and `CoreTurnsTest` has the other two.
+
+**Cost.** A sudden allocation of an overdue task can now make another run's allocation fail. That run has had company, so it goes back to the queue and does not fail.

@@ -145,7 +145,6 @@ class MemoryGuardTest {
     }
 
     @Test
-    @OpenBug(name = "long-call-on-a-tight-heap-freezes-other-runs", symptom = "the run beside the long call")
     void aLongCallOnATightHeapLeavesOtherRunsTheirCores() throws Exception {
         try (var cluster = LocalCluster.start(
                         1, NodeOptions.sharing(1).withCores(2).withHeapMiB(512));

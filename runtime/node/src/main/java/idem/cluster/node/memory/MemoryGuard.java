@@ -15,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -37,12 +36,9 @@ public final class MemoryGuard implements AutoCloseable {
     /** A run that is alone takes no turns, and the reserve tells of a sudden appetite. */
     private static final long LONE_POLL_MS = 200;
 
-    private static final long TURN_MS = 20;
     private static final long TRIAL_MS = 200;
-    /** How long the others wait for a task that overruns its turn. */
-    private static final long OVERRUN_MS = 2000;
 
-    /** And how long a run that is alone may overrun on a full heap. Each further collection could take many seconds. */
+    /** How long a run that is alone may overrun on a full heap. Each further collection could take many seconds. */
     private static final long LONE_OVERRUN_MS = 500;
 
     /** How long the heap may stay full, though no run is seen to add to it, before the likeliest is blamed. */
@@ -58,7 +54,6 @@ public final class MemoryGuard implements AutoCloseable {
     private final HeapTripwire tripwire;
     private @Nullable Thread thread;
     private volatile @Nullable Heap watched;
-    private int turns;
 
     /**
      * A run that is guarded.
@@ -158,10 +153,11 @@ public final class MemoryGuard implements AutoCloseable {
 
     private void run() {
         Heap heap = new Heap(nanoClock);
+        var turns = new CoreTurns(nanoClock);
         watched = heap;
         while (isNeeded()) {
             try {
-                guardOrRelease(heap);
+                guardOrRelease(heap, turns);
             } catch (OutOfMemoryError e) {
                 // Whoever caused this is about to meet the same, or to be found in the next round.
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MS));
@@ -172,9 +168,9 @@ public final class MemoryGuard implements AutoCloseable {
     }
 
     /** The runs that a round had taken off the cores would otherwise stay so. */
-    private void guardOrRelease(Heap heap) throws InterruptedException {
+    private void guardOrRelease(Heap heap, CoreTurns turns) throws InterruptedException {
         try {
-            guard(heap);
+            guard(heap, turns);
         } catch (OutOfMemoryError e) {
             throw e;
         } catch (RuntimeException | Error e) {
@@ -184,26 +180,28 @@ public final class MemoryGuard implements AutoCloseable {
         }
     }
 
-    private void guard(Heap heap) throws InterruptedException {
+    private void guard(Heap heap, CoreTurns turns) throws InterruptedException {
+        for (RunWorkers run : runs.keySet()) {
+            if (run.areStarved()) {
+                stop(run, heap, turns);
+            }
+        }
         List<RunWorkers> all = List.copyOf(runs.keySet());
-        all.stream().filter(RunWorkers::areStarved).forEach(run -> fail(run, heap));
         heap.observePassing(passingBytes());
         tripwire.excuseBytes(excusedBytes(heap));
         heap.lookAhead();
         heap.tidy();
         if (heap.seemsFull()) {
-            Optional<RunWorkers> culprit = culprit(all, heap);
+            Optional<RunWorkers> culprit = culprit(all, heap, turns);
             if (culprit.isPresent()) {
-                fail(largestShelterer().orElse(culprit.get()), heap);
-                // It lets go of its memory in tasks of its own, and no other run must be blamed meanwhile.
-                waitWhile(() -> Heap.isFull(lastingBytes(heap)), OVERRUN_MS, TRIAL_MS);
+                stop(largestShelterer().orElse(culprit.get()), heap, turns);
+                return;
             }
         } else {
             tripwire.arm(all);
         }
         if (all.size() > 1 && heap.isTight()) {
-            rest(all);
-            giveTurn(all.get(Math.floorMod(turns++, all.size())), TURN_MS, heap.maxBytes() / 32);
+            turns.giveNext(all, heap.maxBytes() / 32);
             heap.watch(1);
         } else {
             all.forEach(RunWorkers::release);
@@ -215,7 +213,7 @@ public final class MemoryGuard implements AutoCloseable {
      * Gives measured turns for as long as the heap stays full. What fills it may be on its way out, such as a checkpoint
      * being written or the remains of a failed run, so a run is blamed at once only if it adds to it.
      */
-    private Optional<RunWorkers> culprit(List<RunWorkers> all, Heap heap) throws InterruptedException {
+    private Optional<RunWorkers> culprit(List<RunWorkers> all, Heap heap, CoreTurns turns) throws InterruptedException {
         Map<RunWorkers, Long> growth = new HashMap<>();
         all.forEach(RunWorkers::hold);
         long liveBytes = lastingBytes(heap);
@@ -227,13 +225,13 @@ public final class MemoryGuard implements AutoCloseable {
         if (Heap.isFull(liveBytes) && !overrunning.isEmpty()) {
             // A task that can't be held, such as a checkpoint, may leave no room in which to measure a turn.
             if (all.size() == 1) {
-                waitWhile(() -> !all.getFirst().isResting(), LONE_OVERRUN_MS, 1);
+                turns.waitWhile(() -> !all.getFirst().isResting(), LONE_OVERRUN_MS, 1);
                 if (!all.getFirst().isResting()) {
                     return Optional.of(all.getFirst());
                 }
             }
             long before = liveBytes;
-            rest(all);
+            turns.waitWhile(() -> !overrunning.stream().allMatch(RunWorkers::isResting), CoreTurns.OVERRUN_MS, 1);
             liveBytes = lastingBytes(heap);
             if (overrunning.size() == 1
                     && !overrunning.getFirst().isResting()
@@ -245,7 +243,7 @@ public final class MemoryGuard implements AutoCloseable {
         long deadlineNs = nanoClock.getAsLong() + PATIENCE.toNanos();
         while (Heap.isFull(liveBytes) && !all.isEmpty()) {
             for (RunWorkers run : all) {
-                giveTurn(run, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
+                turns.give(run, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
                 long before = liveBytes;
                 liveBytes = lastingBytes(heap);
                 growth.merge(run, liveBytes - before, Long::sum);
@@ -297,37 +295,19 @@ public final class MemoryGuard implements AutoCloseable {
         return growthBytes > heap.maxBytes() / 64;
     }
 
-    /** Lets one run work until its time is up, it has allocated its budget, or it has nothing to do. */
-    private void giveTurn(RunWorkers run, long millis, long budgetBytes) throws InterruptedException {
-        long limitBytes = run.allocatedBytes() + budgetBytes;
-        run.release();
-        Thread.sleep(1);
-        waitWhile(() -> run.allocatedBytes() < limitBytes && run.hasWork(), millis - 1, 1);
-        rest(List.of(run));
-    }
-
-    /** Takes runs off the cores. */
-    private void rest(List<RunWorkers> some) throws InterruptedException {
-        some.forEach(RunWorkers::hold);
-        waitWhile(() -> !some.stream().allMatch(RunWorkers::isResting), OVERRUN_MS, 1);
-    }
-
-    /** Goes by the clock, since on a full heap even the shortest sleep lasts as long as a whole collection. */
-    private void waitWhile(BooleanSupplier condition, long mostMs, long stepMs) throws InterruptedException {
-        long deadlineNs = nanoClock.getAsLong() + TimeUnit.MILLISECONDS.toNanos(mostMs);
-        while (nanoClock.getAsLong() - deadlineNs < 0 && condition.getAsBoolean()) {
-            Thread.sleep(stepMs);
-        }
-    }
-
-    private void fail(RunWorkers run, Heap heap) {
+    /** The run lets go of its memory in tasks of its own. The others rest meanwhile, so that none runs short or is blamed for that. */
+    private void stop(RunWorkers run, Heap heap, CoreTurns turns) throws InterruptedException {
         Ward ward = runs.get(run);
         if (ward != null) {
+            for (RunWorkers each : runs.keySet()) {
+                each.hold();
+            }
             String why = MachineErrors.fullHeap(heap.maxBytes());
             ward.fail().accept(why);
             tripwire.disarm();
             forget(run);
             LOG.warn("stopping a run here: {}", why);
+            turns.waitWhile(() -> heap.seemsFull() && Heap.isFull(lastingBytes(heap)), CoreTurns.OVERRUN_MS, TRIAL_MS);
         }
     }
 }

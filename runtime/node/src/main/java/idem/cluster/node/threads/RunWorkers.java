@@ -21,9 +21,7 @@ public final class RunWorkers implements Threads {
     private final Executor account;
     private final BooleanSupplier hasStragglers;
 
-    /** For each thread that is running a task, how much it had allocated when it began. */
-    private final Map<Thread, Long> running = new ConcurrentHashMap<>();
-
+    private final Map<Thread, RunningTask> running = new ConcurrentHashMap<>();
     private final LongAdder allocated = new LongAdder();
     private final List<Runnable> heldBack = new ArrayList<>();
     private final AtomicInteger unfinished = new AtomicInteger();
@@ -31,6 +29,18 @@ public final class RunWorkers implements Threads {
     private boolean free;
     private volatile boolean held;
     private volatile boolean starved;
+
+    private static final class RunningTask {
+        /** How much its thread had allocated when it began. */
+        final long allocatedBefore;
+
+        /** Whether it has gone on for long after its run was held. */
+        volatile boolean isOverdue;
+
+        RunningTask(long allocatedBefore) {
+            this.allocatedBefore = allocatedBefore;
+        }
+    }
 
     public RunWorkers(FairPool pool) {
         this(pool, () -> false);
@@ -45,6 +55,10 @@ public final class RunWorkers implements Threads {
     /** See {@link RunShare#weight}. */
     void setWeight(int weight) {
         this.weight = weight;
+    }
+
+    public int weight() {
+        return weight;
     }
 
     @Override
@@ -78,9 +92,10 @@ public final class RunWorkers implements Threads {
         return THREADS.getCurrentThreadAllocatedBytes();
     }
 
-    /** Says whether a task is on a core, or waiting for one. */
-    public boolean hasWork() {
-        return unfinished.get() > 0;
+    /** Says whether a task is held back, or is waiting for a core, or is on one and not overdue. */
+    public synchronized boolean hasWork() {
+        long overdue = running.values().stream().filter(task -> task.isOverdue).count();
+        return !heldBack.isEmpty() || unfinished.get() > overdue;
     }
 
     @Override
@@ -93,10 +108,21 @@ public final class RunWorkers implements Threads {
         return running.isEmpty();
     }
 
+    /** Says whether a task that is not overdue is on a core. */
+    public boolean isExpectedToRest() {
+        return running.values().stream().anyMatch(task -> !task.isOverdue);
+    }
+
+    /** Marks the tasks that are on a core now as not worth waiting for. */
+    public void markOverdue() {
+        running.values().forEach(task -> task.isOverdue = true);
+    }
+
     /** Counts the bytes that the run's tasks have allocated so far. */
     public long allocatedBytes() {
         long inProgress = running.entrySet().stream()
-                .mapToLong(task -> THREADS.getThreadAllocatedBytes(task.getKey().threadId()) - task.getValue())
+                .mapToLong(task ->
+                        THREADS.getThreadAllocatedBytes(task.getKey().threadId()) - task.getValue().allocatedBefore)
                 .sum();
         return allocated.sum() + inProgress;
     }
@@ -140,7 +166,7 @@ public final class RunWorkers implements Threads {
     private void run(Runnable task) {
         long before = THREADS.getCurrentThreadAllocatedBytes();
         try {
-            running.put(Thread.currentThread(), before);
+            running.put(Thread.currentThread(), new RunningTask(before));
             if (!(held && holdBack(task))) {
                 task.run();
             }
