@@ -89,23 +89,27 @@ final class Floods {
                 senders.add(wiring.sender(each));
                 each.start();
             }
+            var sizes = new Sizes(wiring.input(), "steps", "task");
             wiring.define(
                     sink,
                     new SharedSink(
                             new SlowSink("sum", wiring.publisher("sum")),
                             senders,
-                            new Sizes(wiring.input(), "steps").get("steps", 0, 0)));
+                            sizes.get("steps", 0, 0),
+                            sizes.get("task", 0, 0) == 1));
         }
 
         private static final class SharedSink implements Sink, Selective {
             private final SlowSink sum;
             private final List<Sender> senders;
+            private final boolean usesTask;
             private int finished;
 
             private int stepsBeforeServing;
             private long noise;
 
-            SharedSink(SlowSink sum, List<Sender> senders, int steps) {
+            SharedSink(SlowSink sum, List<Sender> senders, int steps, boolean usesTask) {
+                this.usesTask = usesTask;
                 stepsBeforeServing = steps;
                 this.sum = sum;
                 this.senders = senders;
@@ -118,12 +122,24 @@ final class Floods {
 
             @Override
             public void put(long[] block) {
+                if (usesTask && stepsBeforeServing > 0) {
+                    noise = Idem.task(SharedSink::stir, 2 * stepsBeforeServing).get();
+                    stepsBeforeServing = 0;
+                }
                 for (; stepsBeforeServing > 0; stepsBeforeServing--) {
                     for (int round = 0; round < 2; round++) {
                         noise = Scramble.mix(noise + round);
                     }
                 }
                 sum.put(block);
+            }
+
+            private static long stir(int steps) {
+                long stirred = 0;
+                for (int step = 0; step < steps; step++) {
+                    stirred = Scramble.mix(stirred + step);
+                }
+                return stirred;
             }
 
             @Override

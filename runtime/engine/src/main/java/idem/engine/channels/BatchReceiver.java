@@ -59,7 +59,7 @@ public final class BatchReceiver {
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
-        reader.watcher = pacer.watcherOf(fromShard);
+        reader.watcher = pacer.watcherOf(fromShard, nowNs);
         long leastSlackNs = reader.read(in.seek(segmentsStart), segmentsEnd, batch, cells, nowNs);
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +15,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A link's batches were first sent as credit allowed, so serving what has come mostly makes room for the next. But its sender may
  * have had more credit then, and the shard may need a later batch first. So while no deep queue moves, the links are given ever more
  * slack. That is why no log is held for good.
+ *
+ * <p>The queues may also stand still because the shard is repeating a long computation, or waiting for another's. That can't last much
+ * longer than the shard's earlier incarnation ran. Until then the slack grows only while no object can run, and only as far as credit may have gone.
  */
 public final class ReplayPacer {
     /** The slack grows or shrinks by this part at each tick, and so triples in a second. */
     private static final int SLACK_DIVISOR = 8;
 
+    /** A replay may be so many times as slow as the work that it repeats. */
+    private static final int SPANS_OF_PATIENCE = 2;
+
     private final Links links;
+    private final long creditWords;
+    private final LongSupplier nanoClock;
 
     /** For each shard whose log is coming, the inboxes that it has filled beyond their credit. */
     private final Map<Integer, Set<Inbox>> deepInboxes = new TreeMap<>();
@@ -28,8 +37,14 @@ public final class ReplayPacer {
     private long slackWords;
     private long consumedAtTick;
 
-    public ReplayPacer(Links links) {
+    /** When the first of the logs that are coming began to. */
+    private long beganNs;
+
+    /** Makes one for a shard that invites its senders to queue about {@code queueBytes}. */
+    public ReplayPacer(Links links, long queueBytes, LongSupplier nanoClock) {
         this.links = links;
+        this.nanoClock = nanoClock;
+        creditWords = queueBytes / Integer.BYTES;
     }
 
     /** Hears how much more the node's queues may take before they are long. */
@@ -51,7 +66,7 @@ public final class ReplayPacer {
         return !deepInboxes.isEmpty();
     }
 
-    public void tick() {
+    public void tick(boolean canRun) {
         if (hasTimers()) {
             long consumed = deepInboxes.values().stream()
                     .flatMap(Set::stream)
@@ -60,7 +75,8 @@ public final class ReplayPacer {
             if (consumed != consumedAtTick) {
                 slackWords -= slackWords / SLACK_DIVISOR;
             } else if (spareBytes < deepInboxes.size()
-                    && deepInboxes.values().stream().anyMatch(this::isOverrun)) {
+                    && deepInboxes.values().stream().anyMatch(this::isOverrun)
+                    && ((!canRun && mayBeWithinCredit()) || hasOutlastedEarlierWork())) {
                 slackWords += slackWords / SLACK_DIVISOR + ChannelTable.LEAST_WINDOW_WORDS;
             }
             consumedAtTick = consumed;
@@ -69,16 +85,30 @@ public final class ReplayPacer {
 
     /** Hears of a batch. If more of its sender's log will follow, it returns what must be shown the batch's inboxes. */
     @Nullable
-    Consumer<Inbox> watcherOf(int sender) {
+    Consumer<Inbox> watcherOf(int sender, long nowNs) {
         if (!links.isReplaying(sender)) {
             return null;
         }
+        beganNs = deepInboxes.isEmpty() ? nowNs : beganNs;
         Set<Inbox> deep = deepInboxes.computeIfAbsent(sender, _ -> new HashSet<>());
         return inbox -> {
             if (uninvitedWords(inbox) > 0) {
                 deep.add(inbox);
             }
         };
+    }
+
+    private boolean mayBeWithinCredit() {
+        return slackWords * deepInboxes.values().stream().mapToLong(Set::size).sum() < creditWords;
+    }
+
+    private boolean hasOutlastedEarlierWork() {
+        long spanNs = deepInboxes.keySet().stream()
+                .filter(links::isReplaying)
+                .mapToLong(links::replaySpanNs)
+                .max()
+                .orElse(0);
+        return nanoClock.getAsLong() - beganNs >= SPANS_OF_PATIENCE * spanNs;
     }
 
     private boolean isOverrun(Set<Inbox> inboxes) {

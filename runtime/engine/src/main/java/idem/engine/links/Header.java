@@ -13,13 +13,14 @@ import java.nio.ByteOrder;
  * byte  0     4         8               12          16                20     24    32      40             48
  *       kind  to shard  to incarnation  from shard  from incarnation  round  time
  * BATCH                                                                            number  log start      body ...
- * PROBE                                                                            sent    log start      end of replay
+ * PROBE                                                                            sent    log start      length of replay, its span
  * ACK                                                                              taken   at checkpoint  its epoch, gap, linger, room
  * </pre>
  *
  * The round counts how often the sender has gone back, so that it goes back only once for each loss. The time is
- * when it left, by the {@link idem.engine.trace.RunClock}. The batches before the end of the replay were sent to or by an earlier
- * incarnation. Until those have come, the room limits the bytes that may be on their way. A batch has no body if its receiver has had
+ * when it left, by the {@link idem.engine.trace.RunClock}. The replay is so many batches from the log's start, which were sent to or by an earlier
+ * incarnation. Until those have come, the room limits the bytes that may be on their way. Its span is how many milliseconds an earlier
+ * receiver ran after its checkpoint. A batch has no body if its receiver has had
  * all of that from an earlier incarnation of the sender.
  */
 public final class Header {
@@ -33,7 +34,8 @@ public final class Header {
     static final int GAP = 52;
     static final int LINGER = 56;
     static final int ROOM = 60;
-    static final int REPLAY_END = 48;
+    static final int REPLAY_LENGTH = 48;
+    static final int REPLAY_SPAN = 52;
     static final int PROBE_BYTES = 56;
     static final int ACK_BYTES = 64;
 

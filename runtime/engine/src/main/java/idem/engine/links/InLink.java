@@ -25,6 +25,7 @@ final class InLink {
     private int round;
     private int roundOfLastGap = -1;
     private long replayEnd;
+    private long replaySpanNs;
     private long replayRoomBytes = LEAST_REPLAY_ROOM_BYTES;
     private boolean holdsReplay;
 
@@ -52,12 +53,14 @@ final class InLink {
         boolean probe = PacketKind.of(packet) == PacketKind.PROBE;
         boolean gap = number > taken;
         boolean next = !probe && number == taken;
-        boolean beginsReplay = probe && Header.getLong(packet, Header.REPLAY_END) > Math.max(replayEnd, taken);
+        long namedEnd = probe ? Header.getLong(packet, Header.FLOOR) + Header.getInt(packet, Header.REPLAY_LENGTH) : 0;
+        boolean beginsReplay = namedEnd > Math.max(replayEnd, taken);
         if (next) {
             taken++;
             replayRoomBytes += isReplaying() && !holdsReplay ? Header.BATCH_BYTES + bodyBytes : 0;
         } else if (beginsReplay) {
-            replayEnd = Header.getLong(packet, Header.REPLAY_END);
+            replayEnd = namedEnd;
+            replaySpanNs = 1_000_000L * Header.getInt(packet, Header.REPLAY_SPAN);
         }
         unackedBytes += Header.BATCH_BYTES + bodyBytes;
         boolean opensWindow = !isReplaying() && (unackedBytes >= ACK_EVERY_BYTES || (next && taken == replayEnd));
@@ -80,6 +83,10 @@ final class InLink {
 
     boolean isReplaying() {
         return taken < replayEnd;
+    }
+
+    long replaySpanNs() {
+        return replaySpanNs;
     }
 
     /** Asks for at most so much more of a replay, or stops it with 0. */

@@ -51,6 +51,11 @@ public final class Links {
     private final TrafficCounter traffic = new TrafficCounter();
     private List<Owner> owners;
     private int checkpointed;
+    private long checkpointedNs;
+
+    /** When the committed checkpoint was taken, or else when this incarnation began. */
+    private long committedNs;
+
     private long logBytes;
     private long backlogBytes;
     private long remoteBatches;
@@ -73,7 +78,8 @@ public final class Links {
             Pages pages,
             int cores,
             RunClock runClock,
-            LongSupplier nanoClock) {
+            LongSupplier nanoClock,
+            long nowNs) {
         this.shard = shard;
         this.owners = owners;
         this.checkpointed = checkpointed;
@@ -83,6 +89,7 @@ public final class Links {
         this.pages = pages;
         this.cores = cores;
         incarnation = owners.get(shard).incarnation();
+        committedNs = nowNs;
     }
 
     /** Returns the epoch of the shard's latest checkpoint, committed or not. */
@@ -237,6 +244,11 @@ public final class Links {
         return link != null && link.isReplaying();
     }
 
+    /** Returns about how long an earlier incarnation of this shard worked on from its checkpoint, as {@code sender} has it. */
+    public long replaySpanNs(int sender) {
+        return Objects.requireNonNull(incoming.get(sender)).replaySpanNs();
+    }
+
     /** Asks for at most so much more of such a replay. */
     public void pace(int sender, long mostBytes) {
         Objects.requireNonNull(incoming.get(sender)).pace(mostBytes, checkpointed);
@@ -302,6 +314,7 @@ public final class Links {
     public void checkpoint(int epoch) {
         checkpointed = epoch;
         long nowNs = nanoClock.getAsLong();
+        checkpointedNs = nowNs;
         incoming.values().forEach(InLink::checkpoint);
         outgoing.forEach((peer, link) -> link.checkpoint(isDear(peer) && !toConfirm.contains(peer), nowNs));
         toConfirm.clear();
@@ -354,7 +367,8 @@ public final class Links {
 
     /** Trims the logs, now that the sealed checkpoint has been committed. */
     public void commit() {
-        outgoing.values().forEach(OutLink::commit);
+        committedNs = checkpointedNs;
+        outgoing.values().forEach(link -> link.commit(checkpointed, committedNs));
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
         backlogBytes =
                 outgoing.values().stream().mapToLong(OutLink::backlogBytes).sum();
@@ -399,7 +413,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(packetBuffer, new Log(pages), routeTo(peer), cores);
+            link = new OutLink(packetBuffer, new Log(pages), routeTo(peer), cores, committedNs);
             outgoing.put(peer, link);
         }
         return link;

@@ -50,6 +50,13 @@ final class OutLink {
     private int roomBytes;
 
     private long replayEnd;
+
+    /** About when the receiver began the work that no committed checkpoint holds. */
+    private long unsavedSinceNs;
+
+    /** The longest that an earlier incarnation of the receiver worked on from that checkpoint. */
+    private long replaySpanNs;
+
     private int round;
     private long probedNs;
     private long backoffNs;
@@ -66,7 +73,8 @@ final class OutLink {
 
     private long coveredAtSeal;
 
-    OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, int cores) {
+    OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, int cores, long unsavedSinceNs) {
+        this.unsavedSinceNs = unsavedSinceNs;
         windowBytes = WINDOW_BYTES * Math.min(cores, MOST_WINDOWS);
         roomBytes = windowBytes;
         this.packetBuffer = packetBuffer;
@@ -180,7 +188,8 @@ final class OutLink {
         if (!isAcked()) {
             probedNs = nowNs;
             byte[] probe = route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart);
-            Header.setLong(probe, Header.REPLAY_END, replayEnd);
+            Header.setInt(probe, Header.REPLAY_LENGTH, (int) Math.max(0, replayEnd - logStart));
+            Header.setInt(probe, Header.REPLAY_SPAN, Math.clamp(replaySpanNs / 1_000_000, 0, Integer.MAX_VALUE));
             packetBuffer.add(node(), probe, probeLingerNs);
         }
     }
@@ -196,6 +205,8 @@ final class OutLink {
             lingerNs = 0;
             roomBytes = windowBytes;
             replayEnd = end();
+            replaySpanNs = Math.max(replaySpanNs, nowNs - unsavedSinceNs);
+            unsavedSinceNs = nowNs;
             probedNs = nowNs;
             goBack();
             probe(0, nowNs);
@@ -252,7 +263,12 @@ final class OutLink {
         return read(log);
     }
 
-    void commit() {
+    /** Hears that the sender's checkpoint of {@code epoch}, which it took at {@code takenNs}, has been committed. */
+    void commit(int epoch, long takenNs) {
+        if (!wasReplacedAfter(epoch)) {
+            unsavedSinceNs = takenNs;
+            replaySpanNs = 0;
+        }
         if (coveredAtSeal > logStart) {
             List<Logged> covered = log.subList(0, (int) (coveredAtSeal - logStart));
             covered.forEach(batch -> logBytes -= batch.bytes());

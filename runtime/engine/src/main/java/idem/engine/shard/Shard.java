@@ -261,7 +261,7 @@ public final class Shard {
 
     public void tick() {
         parts.links.tick();
-        parts.replayPacer.tick();
+        parts.replayPacer.tick(parts.hasAwakeObjects());
         if (!parts.hasAwakeObjects()) {
             parts.tasks.tickWhileIdle();
         }

@@ -67,6 +67,7 @@ final class ShardParts {
         paging = world.tuning().paging().polling(this::leaveIfDismissed);
         LoadedProgram program = world.program();
         tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
+        long startNs = world.nanoClock().getAsLong();
         links = new Links(
                 index,
                 runView.owners(),
@@ -75,7 +76,8 @@ final class ShardParts {
                 world.pages(),
                 world.tuning().cores(),
                 world.trace().clock(),
-                world.nanoClock());
+                world.nanoClock(),
+                startNs);
         incarnation = runView.owners().get(index).incarnation();
         subscriptions = new Subscriptions(
                 new ValueBatch.Origin(index, incarnation),
@@ -86,7 +88,7 @@ final class ShardParts {
         futures = new FutureTable(
                 program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
         assembler = new BatchAssembler(index, links, tracer);
-        gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
+        gauge = new LoadGauge(index, links::takeTraffic, startNs);
         // What a skipped object would be sent is dropped where it is sent, and what it would send is fed where it is
         // served.
         LongToIntFunction shardOf = id -> program.isMuted(id) ? index : program.shardOf(id);
@@ -110,7 +112,7 @@ final class ShardParts {
                 assembler,
                 surges.new Surge(),
                 world.tuning().queueBytes());
-        replayPacer = new ReplayPacer(links);
+        replayPacer = new ReplayPacer(links, world.tuning().queueBytes(), world.nanoClock());
         batchReceiver = new BatchReceiver(channelTable, assembler, subscriptions, links, replayPacer, tracer);
         collector = new ChannelCollector(sends, links);
         population = new Population(

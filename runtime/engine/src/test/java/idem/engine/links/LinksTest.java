@@ -118,6 +118,7 @@ class LinksTest {
 
     private Links linksOf(int shard, int cores) {
         var coalescer = new WriteCoalescer(OWNERS.get(shard).node(), network, _ -> false, () -> nowNs);
-        return new Links(shard, OWNERS, 0, coalescer, new Pages(), cores, new RunClock(() -> nowNs), () -> nowNs);
+        return new Links(
+                shard, OWNERS, 0, coalescer, new Pages(), cores, new RunClock(() -> nowNs), () -> nowNs, nowNs);
     }
 }
