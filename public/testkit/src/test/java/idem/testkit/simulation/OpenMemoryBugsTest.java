@@ -122,14 +122,23 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "waiting-replay-ignores-credit", symptom = "the peak during the replay")
     void soIsOneWhoseReceiverFirstComputesForLong() {
         assertReplayIsHeld(30_000_000);
     }
 
+    /** The sink then waits with nothing to run. */
+    @Test
+    void soIsOneWhoseReceiverFirstWaitsForALongTask() {
+        assertReplayIsHeld("steps=30000000", "task=1");
+    }
+
     private static void assertReplayIsHeld(int steps) {
+        assertReplayIsHeld("steps=" + steps);
+    }
+
+    private static void assertReplayIsHeld(String... settings) {
         var script = new Script(
-                        Workload.sized(Floods.Converging.class, "steps=" + steps),
+                        Workload.sized(Floods.Converging.class, settings),
                         new Conditions(
                                 17, 17, new HostSettings(1, 2 * MIB, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
                 .withoutCheckpoints();
@@ -161,6 +170,24 @@ class OpenMemoryBugsTest {
                 new Conditions(1, 2, settings, MS / 10, MS, MS, 100 * MS, SECOND, 0, 0));
 
         assertThat(peakBytes(script, 50 * MS)).as(FULLEST).isLessThan(8 * MIB);
+    }
+
+    /** The first task outlasts a few stints, as any does on a cold node. */
+    @Test
+    void norWhileItWaitsForTheFirstOfThem() {
+        var script =
+                onSmallNode(Workload.sized(Harvests.class, "tasks=200", "words=16384", "first=30000", "steps=2000"));
+
+        assertThat(peakBytes(script, 20 * MS)).as(FULLEST).isLessThan(8 * MIB);
+    }
+
+    @Test
+    void norOnSeveralCores() {
+        var script = new Script(
+                Workload.sized(Harvests.class, "tasks=200", "words=16384", "steps=2000"),
+                new Conditions(1, 2, new HostSettings(4, 2 * MIB, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0));
+
+        assertThat(peakBytes(script, 20 * MS)).as(FULLEST).isLessThan(8 * MIB);
     }
 
     @Test

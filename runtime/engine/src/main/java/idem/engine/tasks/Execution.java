@@ -21,10 +21,11 @@ final class Execution extends TaskActivity {
     @Nullable
     Trace trace;
 
-    /** How long the task has run since it last went to the back of the queue. */
+    /** How long the task has run since it last gave way. */
     long stintNs;
 
-    boolean hasGivenWay;
+    /** How many tasks it let pass when it last gave way, or 0 if it never has. */
+    int placesGiven;
 
     /** Whether it came from an image, which does not say how long the task had run. */
     boolean isRestored;

@@ -116,6 +116,9 @@ public final class TaskImage {
             OwnTask task = requireNonNull(unfinished.get(new FutureName(in.readLong(), in.readLong())));
             readState(task, queue, place == 0, program, in);
         }
+        if (queue.restartsParkedTasks) {
+            queue.sortAwaited(OLDEST_FIRST);
+        }
         queue.holdRestored();
     }
 

@@ -8,6 +8,7 @@ import idem.engine.futures.FutureTable;
 import idem.verifier.outcome.Trace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -295,14 +296,15 @@ public final class TaskQueue extends TaskSource {
 
     /**
      * Sets aside a slice of work for each of at most so many of this node's workers. Awaited tasks go first, but not those that the shard
-     * will soon come to itself.
+     * will soon come to itself. They are taken in their order, since results that are far ahead of their reader stay in memory.
      */
     public List<TaskLoan.Out> share(int shard, int workers) {
         long each = tasksPerShare();
         List<OwnTask> kept = takeOldest(KEPT_SHARES * each - awaited.size());
+        List<OwnTask> keptAwaited = takeFirstAwaited(KEPT_SHARES * each);
         List<TaskLoan.Out> loans = new ArrayList<>();
         while (loans.size() < workers) {
-            List<TaskLoan.Call> calls = lendLastAwaited(Math.min(each, awaited.size() - KEPT_SHARES * each));
+            List<TaskLoan.Call> calls = lendFirstAwaited(each, keptAwaited);
             calls.addAll(lendOldest(each - calls.size(), Integer.MAX_VALUE, kept));
             if (calls.isEmpty()) {
                 break;
@@ -310,6 +312,7 @@ public final class TaskQueue extends TaskSource {
             loans.add(new TaskLoan.Out(shard, costs.shareableNs(), calls));
         }
         kept.forEach(background::add);
+        keptAwaited.reversed().forEach(awaited::addFirst);
         return loans;
     }
 
@@ -371,9 +374,25 @@ public final class TaskQueue extends TaskSource {
     }
 
     @Override
-    void rotate() {
-        requeueLentAwaited();
-        awaited.addLast(awaited.removeFirst());
+    void rotate(int places) {
+        if (places >= awaited.size() - 1) {
+            requeueLentAwaited();
+            awaited.addLast(awaited.removeFirst());
+            return;
+        }
+        OwnTask first = awaited.removeFirst();
+        List<OwnTask> front = takeFirstAwaited(places);
+        front.add(first);
+        front.reversed().forEach(awaited::addFirst);
+    }
+
+    /** Ends what rotating has done to the order of the awaited tasks, but for the one that runs next. */
+    void sortAwaited(Comparator<OwnTask> order) {
+        List<OwnTask> next = takeFirstAwaited(1);
+        List<OwnTask> rest = takeFirstAwaited(awaited.size());
+        rest.sort(order);
+        awaited.addAll(next);
+        awaited.addAll(rest);
     }
 
     /** One that is lent stays so, and is finished by whoever is first. */
@@ -504,22 +523,33 @@ public final class TaskQueue extends TaskSource {
                 || LEAST_WORDS_SPARED_PER_WORD * task.argumentWords <= resultWords;
     }
 
-    private List<TaskLoan.Call> lendLastAwaited(long most) {
+    private List<OwnTask> takeFirstAwaited(long most) {
+        List<OwnTask> tasks = new ArrayList<>();
+        while (tasks.size() < most && !awaited.isEmpty()) {
+            tasks.add(awaited.removeFirst());
+        }
+        return tasks;
+    }
+
+    /** Those that can't be lent go to {@code kept}. */
+    private List<TaskLoan.Call> lendFirstAwaited(long most, List<OwnTask> kept) {
         List<TaskLoan.Call> calls = new ArrayList<>();
-        while (calls.size() < most
-                && awaited.getLast().execution == null
-                && !lent.containsKey(awaited.getLast().name())) {
-            OwnTask task = awaited.removeLast();
-            lentAwaited.put(task.name(), task);
-            calls.add(lend(task));
+        while (calls.size() < most && !awaited.isEmpty()) {
+            OwnTask task = awaited.removeFirst();
+            if (task.execution == null && !lent.containsKey(task.name())) {
+                lentAwaited.put(task.name(), task);
+                calls.add(lend(task));
+            } else {
+                kept.add(task);
+            }
         }
         return calls;
     }
 
-    /** Its worker may have failed, or may never get another turn. The one that was lent last is least likely to be done twice. */
+    /** Its worker may have failed, or may never get another turn. That is likeliest of the one that was lent first. */
     private void requeueLentAwaited() {
         if (!lentAwaited.isEmpty()) {
-            awaited.addLast(lentAwaited.pollLastEntry().getValue());
+            awaited.addLast(lentAwaited.pollFirstEntry().getValue());
         }
     }
 

@@ -211,12 +211,13 @@ public final class TaskRunner implements Dispatcher {
     private void rotateIfDue(Task suspended, long ranNs) {
         Execution execution = requireNonNull(suspended.execution);
         execution.stintNs += Math.min(ranNs, MOST_SLICES_COUNTED_AT_ONCE * sliceNs);
-        boolean isLong = queue.runsInTurn && !execution.hasGivenWay;
+        boolean isLong = queue.runsInTurn && execution.placesGiven == 0;
         if (suspended.awaited && execution.stintNs >= (isLong ? firstStintInTurnSlices : SLICES_PER_STINT) * sliceNs) {
             firstStintInTurnSlices *= isLong ? 2 : 1;
             execution.stintNs = 0;
-            execution.hasGivenWay = true;
-            queue.rotate();
+            // A reader may be waiting for this one, while the results of all that pass it pile up.
+            execution.placesGiven = Math.clamp(2L * execution.placesGiven, 1, Integer.MAX_VALUE);
+            queue.rotate(execution.placesGiven);
         }
     }
 

@@ -21,6 +21,6 @@ public abstract class TaskSource {
     /** Returns the one to run next. */
     abstract @Nullable Task first();
 
-    /** Lets the other awaited tasks go before the first, which may never end. */
-    void rotate() {}
+    /** Lets up to so many other awaited tasks go before the first, which may never end. */
+    void rotate(int places) {}
 }

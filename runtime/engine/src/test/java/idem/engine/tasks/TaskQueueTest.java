@@ -43,9 +43,9 @@ class TaskQueueTest {
     }
 
     @Test
-    void workersGetTheLastAwaitedTasksAndThenTheOldestOthers() {
+    void workersGetTheNextAwaitedTasksAndThenTheOldestOthers() {
         addTasks(4, 3);
-        assertThat(numbersIn(queue.share(0, 4))).containsExactly(3L, 2L, 4L, 5L);
+        assertThat(numbersIn(queue.share(0, 4))).containsExactly(2L, 3L, 4L, 5L);
         assertThat(numbersIn(queue.share(0, 4))).containsExactly(6L);
         assertThat(queue.tasksPerShare()).isZero();
         assertThat(queue.unfinished()).hasSize(7).doesNotHaveDuplicates();
@@ -71,7 +71,7 @@ class TaskQueueTest {
         Set<Long> run = new HashSet<>();
         for (int stint = 0; stint < 8; stint++) {
             run.add(queue.next().number());
-            queue.rotate();
+            queue.rotate(Integer.MAX_VALUE);
         }
         assertThat(run).hasSize(4);
     }
