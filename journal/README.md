@@ -250,6 +250,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [review-of-values-tables-and-s3](review-of-values-tables-and-s3.md): what an independent review tried against sent values, CSV, checksums, S3 and `oasis`, and its verdict on the changed tests.
 - [exceeding-the-roles](exceeding-the-roles.md): what an independent review got each role to do.
 - [review-of-upgrades-and-shared-tasks](review-of-upgrades-and-shared-tasks.md): what an independent review staged, and its verdict on the changed tests.
+- [settling-the-contradictions](settling-the-contradictions.md): where the brief, the manual and the list of promises disagreed, and which gave way.
+- [the-builds-that-were-timed](the-builds-that-were-timed.md): the commit behind each of the manual's figures.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [one-harness](one-harness.md): three checkers of the promises become one, and where each fault and check went.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.

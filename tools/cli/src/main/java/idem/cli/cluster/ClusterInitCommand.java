@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 final class ClusterInitCommand extends Subcommand {
     @Parameters(
             paramLabel = "HOST:PORT",
-            description = "The first nodes. Five of them, from the front, form the control group.")
+            description = "The first nodes. The first five, one on each host, form the control group.")
     private List<String> addresses = new ArrayList<>();
 
     @Mixin

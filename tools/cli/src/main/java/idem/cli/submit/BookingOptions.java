@@ -26,7 +26,8 @@ public final class BookingOptions {
     @Option(
             names = "--priority",
             paramLabel = "N",
-            description = "Runs with a higher number leave the queue first (default: 0).")
+            description = "A higher number leaves the queue first, and takes cores and memory from lower ones"
+                    + " (default: 0).")
     private int priority;
 
     RunOptions booking() {
