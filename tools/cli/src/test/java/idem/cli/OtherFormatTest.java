@@ -35,7 +35,7 @@ class OtherFormatTest {
 
     /** The third node's log is shorter than the others', and one run was running. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
     void anOldClusterServesTheSameRunsAndTakesNewOnes(int format) throws Exception {
         OldCluster old = OldCluster.unpack(format, folder).onFreePorts();
 
@@ -69,7 +69,7 @@ class OtherFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
     void resultsAreReadFromOldFoldersWithoutChangingThem(int format) throws IOException {
         OldCluster old = OldCluster.unpack(format, folder);
         Map<Path, String> before = hashesIn(old.folder());

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Converts a data folder of format 0, 1, 2 or 3 to format 4. Each node does that by itself, whenever it first starts, and
- * leaves its blobs as they are. Formats 5 to 14 only add fields and kinds to format 4, so between those only the marks change.
+ * leaves its blobs as they are. Formats 5 to 15 only add fields and kinds to format 4, so between those only the marks change.
  *
  * <ol>
  *   <li>{@link #read} converts all the records in memory, and changes nothing.

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FolderFormat {
     /** Goes up with the first change after a release to what a folder stores. The {@link Importer} must then know the one before. */
-    public static final int CURRENT = 14;
+    public static final int CURRENT = 15;
 
     /** Of a folder from before formats had numbers. */
     static final int UNNUMBERED = 0;

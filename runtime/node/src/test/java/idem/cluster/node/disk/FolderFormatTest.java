@@ -46,7 +46,9 @@ class FolderFormatTest {
                 "12 12.mirror 13",
                 "12.mirror 13 13.mirror",
                 "13 13.mirror 14",
-                "13.mirror 14 14.mirror"
+                "13.mirror 14 14.mirror",
+                "14 14.mirror 15",
+                "14.mirror 15 15.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -54,7 +56,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-14", "format-14.mirror");
+        assertThat(marks()).containsExactly("format-15", "format-15.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -106,10 +108,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("14 14.mirror 15");
+        folderMarked("15 15.mirror 16");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 15");
-        assertThat(marks()).containsExactly("format-14", "format-14.mirror", "format-15");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 16");
+        assertThat(marks()).containsExactly("format-15", "format-15.mirror", "format-16");
     }
 
     @Test
