@@ -2,6 +2,7 @@ package idem.cluster.local;
 
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.threads.ProcStat;
 import idem.cluster.store.Folders;
 import idem.engine.errors.Errors;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,11 @@ public final class AttachedWorker implements AutoCloseable {
 
     /** Its folder holds only what can be computed again. The first failures may be of a predecessor that is still ending. */
     private static final int FAILURES_TO_EMPTY_FOLDER = 5;
+
+    private static final Duration LOOK = Duration.ofMillis(500);
+
+    /** A limiter of CPU time stops a process too, but only for moments. */
+    private static final int LOOKS_TO_END_STOPPED = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(AttachedWorker.class);
 
@@ -102,7 +109,7 @@ public final class AttachedWorker implements AutoCloseable {
     private boolean runOnce() throws InterruptedException {
         try {
             Process started = launch();
-            int code = started == null ? 0 : started.waitFor();
+            int code = started == null ? 0 : awaitExit(started);
             if (!isStopping()) {
                 LOG.warn("the node's worker has exited with code {}, and is started again", code);
             }
@@ -114,6 +121,21 @@ public final class AttachedWorker implements AutoCloseable {
             Errors.report("the start of the node's worker", e);
             return false;
         }
+    }
+
+    /** Runs wait for a silent worker, which may be collecting garbage. One that a signal has stopped would keep them waiting in vain. */
+    private static int awaitExit(Process worker) throws InterruptedException {
+        Optional<String> before = Optional.empty();
+        for (int unchanged = 0; !worker.waitFor(LOOK); ) {
+            Optional<String> now = ProcStat.ifStopped(worker.pid());
+            unchanged = now.isPresent() && now.equals(before) ? unchanged + 1 : 0;
+            before = now;
+            if (unchanged == LOOKS_TO_END_STOPPED) {
+                LOG.warn("a signal has stopped the node's worker, and not its server, so the worker is ended");
+                worker.destroyForcibly();
+            }
+        }
+        return worker.exitValue();
     }
 
     private synchronized @Nullable Process launch() throws IOException {

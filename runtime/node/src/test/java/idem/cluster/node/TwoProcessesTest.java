@@ -100,6 +100,24 @@ class TwoProcessesTest {
     }
 
     @Test
+    void aWorkerThatIsPausedByItselfIsReplaced() throws Exception {
+        try (var cluster = LocalCluster.start(1, SPLIT);
+                var client = ClusterClient.connect(cluster.config())) {
+            long run = submit(client, Counter.class);
+            awaitMore(client, run);
+            ProcessHandle worker = workerOf(ownerOf(cluster, client, run));
+
+            assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + worker.pid())
+                            .start()
+                            .waitFor())
+                    .isZero();
+
+            InProcessCluster.await(() -> !worker.isAlive());
+            awaitMore(client, run);
+        }
+    }
+
+    @Test
     void aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter() throws Exception {
         try (var cluster = LocalCluster.start(3, SPLIT);
                 var client = ClusterClient.connect(cluster.config())) {

@@ -3,6 +3,7 @@ package idem.cluster.node.threads;
 import idem.cluster.speed.CpuTimes;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -10,7 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Reads the machine's {@link CpuTimes} from Linux. Later columns are parts of earlier ones.
+ * Reads a process's state and the machine's {@link CpuTimes} from Linux. Later columns are parts of earlier ones.
  *
  * <pre>
  * cpu  user nice system idle iowait irq softirq steal ...
@@ -25,6 +26,17 @@ public final class ProcStat {
     public static Optional<CpuTimes> read() {
         try (BufferedReader lines = Files.newBufferedReader(Path.of("/proc/stat"))) {
             return Optional.ofNullable(lines.readLine()).flatMap(ProcStat::parse);
+        } catch (IOException none) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the counters of a process that a signal has stopped, which change if it runs. A debugger's stop does not count. */
+    public static Optional<String> ifStopped(long pid) {
+        try {
+            // The state follows the command's name, which may itself have brackets.
+            String line = Files.readString(Path.of("/proc", Long.toString(pid), "stat"), StandardCharsets.ISO_8859_1);
+            return line.startsWith(") T ", line.lastIndexOf(')')) ? Optional.of(line) : Optional.empty();
         } catch (IOException none) {
             return Optional.empty();
         }
