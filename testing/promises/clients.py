@@ -1,6 +1,6 @@
 """The jobs, their answers on the reference, and the clients that submit, watch, read and cancel them, all at once."""
 import concurrent.futures, contextlib, glob, os, random, re, threading
-import collecting, packing, reusing
+import collecting, crowding, packing, reusing
 from lab import HERE, sh
 from session import Session
 
@@ -72,12 +72,17 @@ def draw_edits(rng, scale):
     return {**reusing.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
 
 
+def draw_tight_jobs(rng, scale):
+    return {**crowding.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
+
+
 def draw_bills(rng, scale):
     return {**packing.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
 
 
 WORKLOADS = {"fresh": draw_fresh_jobs, "streams": draw_streams, "usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples,
-             "special": draw_special_jobs, "collections": draw_collections, "edits": draw_edits, "bills": draw_bills}
+             "special": draw_special_jobs, "collections": draw_collections, "edits": draw_edits, "bills": draw_bills,
+             "tight": draw_tight_jobs}
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
 DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
 PUBLISHING = """package probe;

@@ -49,7 +49,7 @@ class Recomputing:
         """No blob has the hash of a result that is in chunks, so the copies of those must be counted in its place."""
         for name, sha in files.items():
             path = pathlib.Path(folder, name)
-            if name.startswith("large/") or (name.startswith(TAPES) and path.stat().st_size > 1 << 20):
+            if name.startswith("large/") or path.stat().st_size > 1 << 20:
                 self.lab.chunks.setdefault(sha, set()).update(chunks_of(path.read_bytes(), self.blobs()))
 
     def audit_a_run(self: Any, job: str, client: str) -> None:

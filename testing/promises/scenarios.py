@@ -8,6 +8,7 @@ from buckets import ENVIRONMENT, Buckets
 from bundled import Bundled
 from clients import ENDLESS, UNDETERMINED
 from continuing import Continuing
+from crowding import Crowding
 from dealing import Dealing
 from deleting import Deleting
 from expecting import Expecting
@@ -31,8 +32,8 @@ from upgrading import Upgrading
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Access, Ailing, Archiving, Buckets, Bundled, Continuing, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers,
-                Operating, Packing, Programming, Queueing, Recomputing, Renting, Reusing, Splitting, Stalling, Staying, Upgrading):
+class Scenarios(Faults, Access, Ailing, Archiving, Buckets, Bundled, Continuing, Crowding, Dealing, Deleting, Expecting, Fencing, Keeping,
+                Leftovers, Operating, Packing, Programming, Queueing, Recomputing, Renting, Reusing, Splitting, Stalling, Staying, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -747,5 +748,5 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "skipped_objects": (4, None, {}), "suspended_runs": (3, None, {}), "three_voters": (3, None, {}), "handed_over": (5, None, {}),
              "two_processes": (3, None, {}), "packed_results": (4, None, {}), "lost_packs": (3, None, {}), "allotted_runs": (9, None, {}),
              "staying_clients": (3, None, {}), "bucket_input": (3, None, dict(node_environment=ENVIRONMENT)), "fair_shares": (3, None, {}),
-             "stalled_voters": (3, None, {}), "stored_again": (3, None, dict(own_disks=True)),
+             "stalled_voters": (3, None, {}), "tight_heaps": (4, None, {}), "stored_again": (3, None, dict(own_disks=True)),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}

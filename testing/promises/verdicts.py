@@ -37,7 +37,7 @@ DERIVED = {
     "D33": (faults("lost_machine"), f"{LOST}|{STOPPED}", ""),
     "D38": (faults("bare_majority|scaled_down"), f"{WRONG}|{LOST}|{STOPPED}|D10", ""),
     "D40": (lambda e: e["op"] == "submit" and "key" in e, "D2|D3", ""),
-    "D41": (scenarios("queued_runs|backlog|suspended_runs"), f"{WRONG}|{STOPPED}|U3", ""),
+    "D41": (scenarios("queued_runs|backlog|suspended_runs|tight_heaps"), f"{WRONG}|{STOPPED}|U3", ""),
     "D42": (lambda e: e["op"] == "submit" and e["job"] == "Serving-memory", "D24", "failed: "),
     "D43": (scenarios("recovered.*|restored.*|interrupted_recovery"), "D17|D4", ""),
     "D49": (jobs("Streaming"), f"{WRONG}|{LOST}|U1|D38", ""),
