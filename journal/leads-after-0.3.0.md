@@ -19,7 +19,6 @@ The others of this kind have been fixed, and have their pages. These are neither
 | where | lead |
 | --- | --- |
 | Full disks | A voter can't take a snapshot that is larger than its free room, and is offered one again and again. |
-| Tasks | An object that forwards 1,000 futures of 800 kB runs out of memory on 300 MB heaps, as in the release. |
 | The queue | A short run waited 100 s behind one that waited for a restarting node. |
 | A large cluster | With only voters in service, `status` does not say that it waits to shrink. With all the others drained, a run seemed to use those. |
 | `archive` | It lists every kept run's results each time, which was not timed beyond 400 runs. |

@@ -137,6 +137,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [format-1-takeover-stops-the-cluster](format-1-takeover-stops-the-cluster.md): An early folder of format 1 was taken over, though its log could not be read.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
 - [forwarded-futures-stall-checkpoint](forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
+- [forwarded-tasks-fill-the-heap](forwarded-tasks-fill-the-heap.md): Results piled up behind the first of a thousand tasks.
 - [found-left-on-begins-a-second-cluster](found-left-on-begins-a-second-cluster.md): `--found` that was left on began a second cluster.
 - [founder-that-missed-the-start-counts-as-lost](founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
 - [full-disk-cannot-be-removed-after-a-hold](full-disk-cannot-be-removed-after-a-hold.md): A node with a full disk could not be removed after a hold.
@@ -367,6 +368,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pattern-still-drops-packed-parts](pattern-still-drops-packed-parts.md): A pattern still left out some packed parts.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
+- [paused-worker-holds-runs-for-30-s](paused-worker-holds-runs-for-30-s.md): A paused worker held its runs up for 30 s.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [plain-run-fails-for-the-memory-of-its-tapes](plain-run-fails-for-the-memory-of-its-tapes.md): A plain run failed for the memory of the tapes that it recorded.
 - [plot-omits-a-lost-node](plot-omits-a-lost-node.md): The plot of results omitted a lost node.

@@ -136,7 +136,7 @@ final class Floods {
 
             private static long stir(int steps) {
                 long stirred = 0;
-                for (int step = 0; step < steps; step++) {
+                for (long step = 0; step < steps; step++) {
                     stirred = Scramble.mix(stirred + step);
                 }
                 return stirred;

@@ -41,7 +41,7 @@ public final class Harvests implements Program {
         for (int i = 0; i < crop.length; i += 512) {
             crop[i] = Scramble.mix(field.seed() + i);
         }
-        for (int step = 0; step < field.steps(); step++) {
+        for (long step = 0; step < field.steps(); step++) {
             crop[0] = Scramble.mix(crop[0] + step);
         }
         return crop;

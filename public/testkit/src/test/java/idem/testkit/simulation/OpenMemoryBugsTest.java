@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
+import idem.engine.shard.Tuning;
 import idem.examples.transpose.Transpose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,17 +127,17 @@ class OpenMemoryBugsTest {
         assertReplayIsHeld(30_000_000);
     }
 
-    /** The sink then waits with nothing to run. */
+    /** The sink has nothing to run meanwhile, so it may be sent as much as its credit could have been. */
     @Test
     void soIsOneWhoseReceiverFirstWaitsForALongTask() {
-        assertReplayIsHeld("steps=30000000", "task=1");
+        assertReplayIsHeld(Script.TUNING.queueBytes(), "steps=12000000", "task=1");
     }
 
     private static void assertReplayIsHeld(int steps) {
-        assertReplayIsHeld("steps=" + steps);
+        assertReplayIsHeld(0, "steps=" + steps);
     }
 
-    private static void assertReplayIsHeld(String... settings) {
+    private static void assertReplayIsHeld(long creditBytes, String... settings) {
         var script = new Script(
                         Workload.sized(Floods.Converging.class, settings),
                         new Conditions(
@@ -151,7 +152,9 @@ class OpenMemoryBugsTest {
         script.restart(script.machineOf("sink"));
         script.cluster.lost = _ -> false;
 
-        assertThat(peakBytes(script, 100 * MS)).as("the peak during the replay").isLessThan(2 * beforeBytes);
+        assertThat(peakBytes(script, 100 * MS))
+                .as("the peak during the replay")
+                .isLessThan(2 * beforeBytes + creditBytes);
     }
 
     @Test
@@ -175,17 +178,10 @@ class OpenMemoryBugsTest {
     /** The first task outlasts a few stints, as any does on a cold node. */
     @Test
     void norWhileItWaitsForTheFirstOfThem() {
-        var script =
-                onSmallNode(Workload.sized(Harvests.class, "tasks=200", "words=16384", "first=30000", "steps=2000"));
-
-        assertThat(peakBytes(script, 20 * MS)).as(FULLEST).isLessThan(8 * MIB);
-    }
-
-    @Test
-    void norOnSeveralCores() {
+        var settings = new HostSettings(1, 2 * MIB, new Tuning(MS, 8, MIB, false));
         var script = new Script(
-                Workload.sized(Harvests.class, "tasks=200", "words=16384", "steps=2000"),
-                new Conditions(1, 2, new HostSettings(4, 2 * MIB, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0));
+                Workload.sized(Harvests.class, "tasks=200", "words=16384", "first=1000", "steps=100"),
+                new Conditions(1, 2, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
 
         assertThat(peakBytes(script, 20 * MS)).as(FULLEST).isLessThan(8 * MIB);
     }

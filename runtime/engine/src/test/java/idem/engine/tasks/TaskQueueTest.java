@@ -3,6 +3,7 @@ package idem.engine.tasks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +75,16 @@ class TaskQueueTest {
             queue.rotate(Integer.MAX_VALUE);
         }
         assertThat(run).hasSize(4);
+    }
+
+    @Test
+    void aTaskThatGivesWayLetsOnlySoManyPassAndARestoreCanUndoThat() {
+        addTasks(5, 0);
+        queue.rotate(2);
+        assertThat(queue.unfinished()).extracting(OwnTask::number).containsExactly(1L, 2L, 0L, 3L, 4L);
+        queue.rotate(4);
+        queue.sortAwaited(Comparator.comparingLong(OwnTask::number));
+        assertThat(queue.unfinished()).extracting(OwnTask::number).containsExactly(2L, 0L, 1L, 3L, 4L);
     }
 
     private void addTasks(int awaited, int others) {
