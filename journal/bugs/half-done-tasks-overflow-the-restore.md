@@ -10,7 +10,10 @@ But the checkpoint's 300 MiB must also be fetched whole, which no way of reading
 **Fix.** A checkpoint leaves out a half-done task that holds over 2 MiB and has run for under 10 s, since doing that again costs about what storing it does. The oldest stays, so that frequent faults can't keep every task from ending.
 The restore drops each parked task as soon as it has read it, and tells the node before it reads one that it keeps, so that a full heap is excused.
 
-**Left.** Tasks that have run for longer keep their progress, or a suspension could cost hours. Their checkpoint must fit the node, as any object's must.
+**A second fix.** Tasks that had run for longer all kept their progress, since a suspension could otherwise cost hours, and so did any number of small ones. A kill or a drain could then still fail a run that fits in turn.
+An image now keeps them, oldest first, up to a sixteenth of its node's heap. That costs the others their progress at a recovery, and each checkpoint a walk over at most that much for each half-done task.
+To store each task's progress apart, and fetch only what fits, would lose less, but needs layers that a restore may leave out. A node with under a tenth of the writer's heap can still be overfilled, as it can by the shard's queues and logs.
+`ParkedTasksTest.thoseThatHaveDoneMuchTakeOnlyASixteenthOfTheHeapThere` shows it.
 
 **Test.** `ParkedTasksTest.largeOnesThatHaveDoneLittleStayOutOfCheckpoints` and `theirProgressTakesNoRoomDuringThatRestore`. The latter had failed for a wrong reason: it weighed the host that had run out of memory, before that was replaced.
 It now begins with the next host, and also looks inside slices.

@@ -7,6 +7,7 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.engine.host.HostSettings;
 import idem.engine.host.MemoryHistory;
 import idem.engine.shard.Tuning;
 import idem.examples.common.Scramble;
@@ -81,6 +82,25 @@ class ParkedTasksTest {
                 .isLessThan(TASKS * TABLE_BYTES);
         script.restart(script.machineOf("adder"));
         GatheringTest.assertFinishes(script);
+    }
+
+    /** Each takes 3 MiB, and a sixteenth of the heap is 16 MiB. The clock takes long steps. */
+    @Test
+    void thoseThatHaveDoneMuchTakeOnlyASixteenthOfTheHeapThere() {
+        long ms = Timeline.MS;
+        var settings = new HostSettings(1, 1 << 30, new Tuning(100 * ms, 8, 1 << 20, false));
+        var script = new Script(
+                Workload.sized(LargeTables.class),
+                new Conditions(1, 1, settings, 10 * ms, ms, ms, ms, 10 * Timeline.SECOND, 0, 0));
+        script.runUntil(() -> script.cluster.timeline.nowNs() > 20 * TASKS * Timeline.SECOND);
+        awaitTwoCommits(script);
+
+        script.restart(script.machineOf("adder"));
+        script.runUntil(() -> Footprint.bytesOnFullestNode(script.cluster) > 2 * TABLE_BYTES);
+        long restoredNs = script.cluster.timeline.nowNs() + 500 * ms;
+        script.runUntil(() -> script.cluster.timeline.nowNs() > restoredNs);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).isBetween(12L * TABLE_BYTES, 24L * TABLE_BYTES);
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +19,16 @@ public final class GraphSize {
     private GraphSize() {}
 
     public static boolean isAtMost(long bytes, Object root, StaticObjects statics, Externals externals) {
+        return of(bytes, root, statics, externals).isPresent();
+    }
+
+    /** Returns its size in bytes, or nothing if that is over {@code mostBytes}. */
+    public static OptionalLong of(long mostBytes, Object root, StaticObjects statics, Externals externals) {
         Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>());
         List<@Nullable Object> pending = new ArrayList<>();
         pending.add(root);
-        for (long left = bytes; !pending.isEmpty(); ) {
+        long left = mostBytes;
+        while (!pending.isEmpty()) {
             Object object = pending.removeLast();
             if (object == null || isConstant(object, statics) || !met.add(object)) {
                 continue;
@@ -35,7 +42,7 @@ public final class GraphSize {
                         default -> 0;
                     };
             if (left < 0 || shape.kind == Kind.BOUND_TO_JVM) {
-                return false;
+                return OptionalLong.empty();
             }
             if (shape.kind == Kind.REFERENCE_ARRAY) {
                 Collections.addAll(pending, (Object[]) object);
@@ -44,7 +51,7 @@ public final class GraphSize {
                 pending.add(RawFields.getReference(object, offset));
             }
         }
-        return true;
+        return OptionalLong.of(mostBytes - left);
     }
 
     private static boolean isConstant(Object object, StaticObjects statics) {

@@ -15,8 +15,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A task that finished before anybody waited for it is written as if it had not begun, if its argument is stored already
  * or is much the smaller. Few results are ever lost, so computing those again costs less than storing them all.
  *
- * <p>So is a half-done task that has much memory and has done little, unless it is the oldest. Such tasks may fit a heap only in turn, and
+ * <p>So is a half-done task that has much memory and has done little, or that finds no room beside the older ones. Such tasks may fit a heap only in turn, and
  * their checkpoint must be fetched whole.
  *
  * <pre>
@@ -65,7 +68,7 @@ public final class TaskImage {
 
     private static final long LARGE_FRAMES_BYTES = 2 << 20;
 
-    /** A task that has run for longer keeps its progress, however large that is. */
+    /** A task that has run for longer keeps its progress even if that is large, as far as there is room. */
     private static final long YOUNG_NS = 10_000_000_000L;
 
     private TaskImage() {}
@@ -93,13 +96,9 @@ public final class TaskImage {
             block.write(out);
         }
         out.writeInt(active.size());
-        long oldest = active.stream()
-                .filter(task -> task.execution != null)
-                .mapToLong(OwnTask::number)
-                .min()
-                .orElse(0);
+        Set<FutureName> begunAgain = toBeginAgain(active, queue.mostParkedBytes(), out.statics());
         for (OwnTask task : active) {
-            writeState(task, task.number() == oldest || isWorthKeeping(task, out) ? task.execution : null, out);
+            writeState(task, task.execution == null || begunAgain.contains(task.name()) ? null : task.execution, out);
         }
     }
 
@@ -185,13 +184,27 @@ public final class TaskImage {
         }
     }
 
-    private static boolean isWorthKeeping(OwnTask task, ImageWriter out) {
-        Execution execution = task.execution;
-        return execution == null
-                || task.argument == null
-                || execution.isRestored
-                || task.spentNs > YOUNG_NS
-                || GraphSize.isAtMost(LARGE_FRAMES_BYTES, rootsOf(execution), out.statics(), NO_EXTERNALS);
+    /** Names the half-done tasks whose progress an image leaves out. The oldest keeps its own, so that one ends however often faults strike. */
+    private static Set<FutureName> toBeginAgain(List<OwnTask> active, long mostBytes, StaticObjects statics) {
+        List<OwnTask> parked = active.stream()
+                .filter(task -> task.execution != null)
+                .sorted(OLDEST_FIRST)
+                .skip(1)
+                .filter(task -> task.argument != null)
+                .toList();
+        Set<FutureName> names = new HashSet<>();
+        long leftBytes = mostBytes;
+        for (OwnTask task : parked) {
+            Execution execution = requireNonNull(task.execution);
+            boolean isYoung = !execution.isRestored && task.spentNs <= YOUNG_NS;
+            long allowedBytes = isYoung ? Math.min(leftBytes, LARGE_FRAMES_BYTES) : leftBytes;
+            OptionalLong bytes = GraphSize.of(allowedBytes, rootsOf(execution), statics, NO_EXTERNALS);
+            leftBytes -= bytes.orElse(0);
+            if (bytes.isEmpty()) {
+                names.add(task.name());
+            }
+        }
+        return names;
     }
 
     private static void writeState(OwnTask task, @Nullable Execution kept, ImageWriter out) {

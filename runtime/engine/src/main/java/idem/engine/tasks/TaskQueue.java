@@ -54,6 +54,9 @@ public final class TaskQueue extends TaskSource {
 
     private static final int FEW_TASKS_FACTOR = 4;
 
+    /** So many times what waiting tasks may take is a sixteenth of the heap. */
+    private static final int PARKED_FACTOR = 4;
+
     /** How long a pressed task runs alone. */
     private static final int PATIENCE_SLICES = 256;
 
@@ -445,6 +448,11 @@ public final class TaskQueue extends TaskSource {
         finished++;
         resultWords += task.awaited ? reply.length : 0;
         task.fill(reply);
+    }
+
+    /** Returns how much an image may hold of the half-done tasks that could be begun again. */
+    long mostParkedBytes() {
+        return PARKED_FACTOR * Math.max(LEAST_BYTES, limitBytes);
     }
 
     /** Returns a number that no earlier image of this queue has had. */
