@@ -57,6 +57,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-set-leaves-no-mark](cluster-set-leaves-no-mark.md): A restore silently undid `cluster set --confirm true`.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
 - [collections-miss-some-changes](collections-miss-some-changes.md): The collections missed three kinds of change to something shared.
+- [collections-on-small-heaps](collections-on-small-heaps.md): A pipeline's workers take more than its memory.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [column-names-lose-their-signs](column-names-lose-their-signs.md): A column's name lost its sign, and pandas's periods were numbers.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.

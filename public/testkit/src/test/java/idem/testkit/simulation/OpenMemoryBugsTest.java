@@ -4,11 +4,14 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.data.Deferred;
+import idem.api.data.Pipeline;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
 import idem.examples.transpose.Transpose;
+import idem.testkit.simulation.LargeCollectionsTest.Wide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -114,6 +117,28 @@ class OpenMemoryBugsTest {
         var script = onSmallNode(Gushes.workload(Gushes.Place.DEQUE, "count=2000", "words=512", "noise=1"));
 
         assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
+    }
+
+    /** The right side of its join has one key, and takes 16 MB. */
+    public static final class HotRightSide extends LargeCollectionsTest.WithMemory {
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            return data.range(0, 1)
+                    .join(
+                            data.range(0, 2000).map(id -> new Wide(id, new long[1000])),
+                            key -> key,
+                            _ -> 0L,
+                            (_, right) -> right.id())
+                    .count();
+        }
+    }
+
+    @Test
+    @OpenBug(name = "collections-on-small-heaps", symptom = FULLEST)
+    void aJoinKeepsToItsMemoryWhicheverSideHasAHotKey() {
+        var script = onSmallNode(Workload.sized(HotRightSide.class, "memory=" + MIB));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(12 * MIB);
     }
 
     /** Each of the other nodes logs up to its backlog's limit of 2 MiB. */
