@@ -46,13 +46,18 @@ We had blamed the wait alone. The logs of a trial on an idle machine showed that
 They were blamed too, and a deal seemed worth a try.
 
 - A shard that starts afresh, and in which the plan has no object, now counts as empty before its first turn. `OpenMemoryBugsTest.norForThoseThatItHasKeptFromStarting` fails without that.
-- In the same trial a worker was silent for 12 s and did not restart, so the wait is now 30 s. A worker that is paused by itself holds up its runs for as long.
+- In the same trial a worker was silent for 12 s and did not restart, so the wait is now 30 s. A worker that is paused by itself [is replaced sooner](paused-worker-holds-runs-for-30-s.md).
 - The wait goes on until the next life has reported, or the object would fill that too.
 
 With 0, 12 and 24 busy loops on the cluster's four cores, the object then started once, and its run failed after 15, 28 and 33 s.
 
 **Open,** under this page's name. For nodes of one process, `MemoryGuardTest.aRunThatCannotBeStoppedTakesOnlyOneNode` is expected to fail, on three real nodes.
 There a heap of 256 MiB went from three quarters to full in 0.1 s, and the node then collected for 11 s, until it restarted. A notice to its judges covers 8 s, and a restart can't be told from a kill.
+
+**A trial of suspending the thread** (`1ed95f395`) was not built into the node. The JVM's tool interface can suspend a thread anywhere, and Java can reach it through native calls with no agent.
+In a program by itself, on a heap of 256 MiB, a watcher that looked every 10 ms stopped that hoarder in six trials of six, with 80 to 89% of the heap live. No pause was over 0.5 s, and a full collection then took 0.3 to 0.5 s.
+So the node could report and then restart. But that needs handles of JNI outside any native method, where a mistake crashes the JVM, on every worker thread. The pauses are also so near to a judge's patience that a busy machine would still lose the race.
+To throw an exception into the thread, which that interface can do too, could leave state that the JDK shares half changed, and so risks a wrong answer to save time.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned` show the first fix, and `RestartedNodesTest` and `CrashLoopGuardTest` the second.

@@ -18,6 +18,7 @@ Room for a header in each power of two would have mended this program alone. Cou
 | **without, and with the fix** | 31.0 | 39.2 | 1 |
 
 **What is left.** Five seeds of twenty are still over, by up to 1.8 MB, each while an image of 6 to 8 MB is being stored. That is within the 4.2 MB which `MemoryGuard` excuses as about to be freed, and 43.9 was not.
+Measured again as the guard counts, without what a commit would free, seeds 1 to 20 peaked at 26.3 to 35.4 MB. So the guard would stop none of them, though six were over 37.7 MB in all.
 
 **Test.** That case is unchanged, and peaks at 32.4 MB. `BlocksTest.aLargeBlockHasAtMostAQuarterMore` is new.
 
