@@ -154,18 +154,20 @@ public class DivergenceTest {
     }
 
     public static String withoutEnd() {
-        return afterAMinute(slowly(Runaway.class, 3));
+        return afterAMinute(slowly(Runaway.class, 3), List.of());
     }
 
+    /** The neighbour replays too, so that its result shows whether the gate has opened. */
     public static String besideAnEndlessObject(int sequel) {
-        return afterAMinute(slowly(Forgetful.class, 3, "sequel=" + sequel));
+        return afterAMinute(slowly(Forgetful.class, 3, "sequel=" + sequel), List.of("neighbour"));
     }
 
-    private static String afterAMinute(Script script) {
+    private static String afterAMinute(Script script, List<String> alsoReplayed) {
         script.withoutCheckpoints();
         script.runUntilSaved(1);
         assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
         script.cluster.crash(script.machineOf("source"));
+        alsoReplayed.forEach(object -> script.move(object, script.machineOf(object).node, RunCommand.Cause.PLACEMENT));
         script.cluster.lost = _ -> false;
         Hooks.skew = 1;
         var isLate = new AtomicBoolean();

@@ -29,6 +29,9 @@ public final class Hooks {
         return true;
     }
 
+    /** Stands for a call that is left out. */
+    public static void ignore(Object receiver, int argument) {}
+
     /** Overlooks a recovery that a handover has followed. */
     public static int latestReplayNotHandedOn(List<Owner> owners) {
         return Owner.latestReplay(

@@ -21,7 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A worker that stands still inside an object, as in a long call of the JDK's, while another node is killed. */
+/**
+ * A worker that stands still inside an object, as in a long call of the JDK's, while another node is killed. In most cases the ticker
+ * then has to replay too, so that its results are saved only if the gate opens.
+ */
 class LongCallTest {
     private static final String SAVED = "results saved during the call";
 
@@ -31,6 +34,7 @@ class LongCallTest {
                             7, 4, new HostSettings(1, 4 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
             .withoutCheckpoints();
 
+    private boolean tickerReplays = true;
     private int saved = -1;
     private boolean ownedAfterDrain = true;
     private Optional<BlockedReason> blockedReason = Optional.empty();
@@ -52,8 +56,16 @@ class LongCallTest {
     }
 
     @Test
-    @OpenBug(name = "long-call-stops-all-saves-after-a-kill", symptom = SAVED)
+    @OpenBug(name = "long-call-holds-up-a-replays-results", symptom = SAVED)
+    void thoseOfAReplayAreSavedOnceItsCallerHasSentTheSameAgain() {
+        killDuringTheCall("caller");
+
+        assertThat(saved).as(SAVED).isPositive();
+    }
+
+    @Test
     void theyAreSavedOnceItsCallerHasSentTheSameAgain() {
+        tickerReplays = false;
         killDuringTheCall("caller");
 
         assertThat(saved).as(SAVED).isPositive();
@@ -115,7 +127,7 @@ class LongCallTest {
         move("idler", onlyCoreOfTheCall());
         script.runUntilSaved(5);
 
-        duringTheCall(() -> move("ticker", script.machineOf("ticker").node));
+        duringTheCall(() -> {});
 
         assertThat(saved).as(SAVED).isPositive();
     }
@@ -125,6 +137,7 @@ class LongCallTest {
     void aNodeIsDrainedThoughTheCheckpointsThatWereCalledForCannotBeTaken(String itsObject) {
         script.runUntilSaved(1);
         Node drained = script.machineOf(itsObject).node;
+        tickerReplays = false;
 
         duringTheCall(() -> {
             assertThat(script.reachesCallForCheckpoints()).isTrue();
@@ -168,6 +181,9 @@ class LongCallTest {
             if (node.machine == slow && isInsideAnObject()) {
                 script.cluster.midSlice = null;
                 fault.run();
+                if (tickerReplays) {
+                    move("ticker", script.machineOf("ticker").node);
+                }
                 pass(200 * MS);
                 int before = script.state().results().size();
                 pass(30 * SECOND);

@@ -4,11 +4,12 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
+import idem.engine.run.RunCommand;
 import idem.engine.trace.Setback;
 import java.util.HashSet;
 import java.util.Set;
@@ -22,7 +23,7 @@ class WithheldResultsTest {
     private final Script script = new Script(
                     Workload.sized(Press.class),
                     new Conditions(
-                            5, 3, new HostSettings(1, 4 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
+                            6, 4, new HostSettings(1, 4 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
             .withoutCheckpoints();
 
     @Test
@@ -102,9 +103,28 @@ class WithheldResultsTest {
     }
 
     @Test
-    @OpenBug(name = "overloaded-replays-never-catch-up", symptom = "the ticker's results")
     void othersResultsAreSavedThoughNoEpochFitsBetweenTwoKills() {
         assertThat(savesUnderSteadyKills(false)).as("the ticker's results").isTrue();
+    }
+
+    @Test
+    void aReplaysResultsAreSavedThoughOtherShardsNeverStopSaving() {
+        var chorus = new Script(Workload.sized(Chorus.class), 7, 5).withoutCheckpoints();
+        chorus.runUntil(() -> savedOf(chorus, "voice-0") > 20);
+        chorus.move("voice-0", chorus.machineOf("voice-0").node, RunCommand.Cause.PLACEMENT);
+        long before = savedOf(chorus, "voice-0");
+
+        chorus.runUntil(() -> savedOf(chorus, "voice-0") > before);
+
+        assertThat(savedOf(chorus, "voice-4")).isLessThan(Chorus.NOTES / 2);
+        chorus.cluster.lost = _ -> false;
+        assertThat(chorus.finish().violations()).isEmpty();
+    }
+
+    private static long savedOf(Script script, String object) {
+        return script.state().results().stream()
+                .filter(result -> result.name().startsWith(object))
+                .count();
     }
 
     /** The talker has over ten seconds to replay when the kills begin. */
@@ -131,12 +151,17 @@ class WithheldResultsTest {
         ticking.runUntil(() -> ticking.cluster.timeline.nowNs() >= untilNs);
     }
 
-    /** Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. */
+    /**
+     * Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. They wait for
+     * that since their mark comes from another replay.
+     */
     private long withhold() {
         script.runUntilSaved(1);
         assertThat(script.machineOf("thinker")).isNotSameAs(script.machineOf("printer"));
         long before = Footprint.bytesOnFullestNode(script.cluster);
         script.cluster.crash(script.machineOf("thinker"));
+        script.runUntil(() -> script.state().recoveries() > 0);
+        script.move("marker", script.nodeWithout("thinker", "printer", "idler"), RunCommand.Cause.PLACEMENT);
         script.cluster.lost = _ -> false;
         long most = 0;
         for (int look = 0; look < 12; look++) {
@@ -145,6 +170,7 @@ class WithheldResultsTest {
             most = Math.max(most, Footprint.bytesOnFullestNode(script.cluster));
         }
         assertThat(script.state().results().size()).isEqualTo(1);
+        assertThat(most - before).as("the pages that wait").isGreaterThan(PAGE_BYTES / 2);
         return most - before;
     }
 
@@ -179,17 +205,41 @@ class WithheldResultsTest {
         }
     }
 
+    /** Each of five objects publishes faster than its results can be saved one by one. */
+    public static final class Chorus implements Program {
+        static final int NOTES = 1000;
+
+        @Override
+        public void wire(Wiring wiring) {
+            for (int voice = 0; voice < 5; voice++) {
+                String name = "voice-" + voice;
+                Publisher notes = wiring.publisher(name + "-*");
+                wiring.create(name, Floods.Source.class, () -> {
+                            for (int note = 0; note < NOTES; note++) {
+                                notes.publish(name + "-" + note, "" + spin(note, 1_000));
+                            }
+                        })
+                        .start();
+            }
+        }
+    }
+
     public static final class Press implements Program {
         public interface Printer {
             void print(long word);
         }
 
+        public interface Marker {
+            Future<Long> markOf(long word);
+        }
+
         @Override
         public void wire(Wiring wiring) {
             Publisher pages = wiring.publisher("page-*");
+            Marker marker = wiring.create("marker", Marker.class, word -> Future.of(spin(word, 1_500_000)));
             Printer printer = wiring.create("printer", Printer.class, word -> {
                 pages.publish("page-title", "" + word);
-                byte mark = (byte) spin(word, 1_500_000);
+                byte mark = marker.markOf(word).get().byteValue();
                 for (int page = 0; page < PAGES; page++) {
                     byte[] content = new byte[PAGE_BYTES];
                     content[page] = (byte) (spin(mark, 2_000) | 1);

@@ -281,12 +281,13 @@ public final class BatchAssembler {
     }
 
     /** Says whether that left nothing for a batch. */
-    private static boolean takeShortcuts(Bundle bundle, FusedShards others) {
+    private boolean takeShortcuts(Bundle bundle, FusedShards others) {
         boolean onlySegments = bundle.notes == null && bundle.batch == null && bundle.gifts.isEmpty();
         BatchReceiver receiver = onlySegments ? others.visit(bundle.receiver) : null;
         if (receiver == null) {
             return false;
         }
+        receiver.expectShortcuts(links.taint().epoch());
         for (int i = 0; i < bundle.segments.size(); i++) {
             Outbox outbox = bundle.segments.get(i);
             if (outbox.shortcut == null) {

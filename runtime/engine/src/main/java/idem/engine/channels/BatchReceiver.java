@@ -56,15 +56,26 @@ public final class BatchReceiver {
         tracer.takeIn(new Arrival(chain, fromNode, Header.sentUs(header), links.lingerNsFrom(fromShard), arrivedNs));
         int futuresStart = batch.start() + Math.ceilDiv(in.position() - batch.start(), Integer.BYTES) * Integer.BYTES;
         int end = batch.start() + batch.length();
+        int taint = Header.taint(header);
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
-                : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
+                : applyFuturesAndNotes(fromShard, taint, new WordCursor(batch.array(), futuresStart, end));
         reader.watcher = pacer.watcherOf(fromShard);
+        long segmentsBefore = reader.segments;
         long leastSlackNs = reader.read(in.seek(segmentsStart), segmentsEnd, batch, cells, nowNs);
+        // Words that were dropped as repeats, credit, pins and comparisons change no object's history.
+        if (reader.segments > segmentsBefore || cells.length > 0) {
+            links.taint().raiseTo(taint);
+        }
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);
         }
         tracer.tookIn();
+    }
+
+    /** Hears that a shard with that taint is about to take shortcuts here. */
+    void expectShortcuts(int taint) {
+        links.taint().raiseTo(taint);
     }
 
     /** Takes a channel's words by a shortcut, and says whether it could. */
@@ -81,13 +92,19 @@ public final class BatchReceiver {
         return true;
     }
 
-    private Cell[] applyFuturesAndNotes(int fromShard, WordCursor in) {
+    private Cell[] applyFuturesAndNotes(int fromShard, int taint, WordCursor in) {
         Cell[] cells = channelTable.futures().absorb(in);
         while (in.hasMore()) {
             switch (in.getInt()) {
                 case BatchAssembler.CREDIT -> channelTable.sendingEnds().credit(Channel.read(in), in.getLong());
-                case BatchAssembler.HALT -> channelTable.sendingEnds().halted(Channel.read(in), in.getLong());
-                case BatchAssembler.FORGET -> channelTable.hearEnd(CatchUp.Mark.read(in));
+                case BatchAssembler.HALT -> {
+                    links.taint().raiseTo(taint);
+                    channelTable.sendingEnds().halted(Channel.read(in), in.getLong());
+                }
+                case BatchAssembler.FORGET -> {
+                    links.taint().raiseTo(taint);
+                    channelTable.hearEnd(CatchUp.Mark.read(in));
+                }
                 case BatchAssembler.PIN -> pin(fromShard, in);
                 case BatchAssembler.SIGHTING -> channelTable.futures().hear(ObservedValues.Sighting.read(in));
                 case BatchAssembler.MARK ->

@@ -4,23 +4,29 @@ import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.WithheldResults;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import idem.engine.run.ShardRecord;
+import idem.engine.run.Taint;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Keeps the saved results those of one history. After a change of owners, other than a handover, nothing new is saved, by any shard, until the replays
+ * Keeps the saved results those of one history. After a change of owners, other than a handover, the gate is closed until the replays
  * have done again all of which a trace is left: the words in inboxes, the values of futures, and the saved results. Objects run
  * on meanwhile, so no replay waits for this.
+ *
+ * <p>A closed gate withholds only the results that a replay may have influenced, as their {@link Taint} shows. Any other was computed
+ * wholly by the incarnations that agreed last, so it is of their history. Once it is saved, it is one more trace for the replays to agree with.
  *
  * <p>One answer from each host is enough. A home may learn that it owes a value only after it has agreed, but the shard that saw
  * that value does not agree until the home has compared it.
@@ -30,33 +36,45 @@ final class ReplayGate {
 
     private final Network network;
 
-    /** For each host that has agreed with the present owners, how many of its shards' results it knows to be saved. */
-    private final Map<Integer, Long> savedByNode = new HashMap<>();
+    /** The hosts that have agreed with the present owners. */
+    private final Set<Integer> agreedNodes = new HashSet<>();
+
+    /** For each shard, how many saved results its present incarnation is known to have published. */
+    private final Map<Integer, Long> savedByShard = new HashMap<>();
 
     /** The shards that have been refused. */
     private final Map<Integer, Owner> waiting = new TreeMap<>();
 
+    /** The results that have passed the closed gate, and are yet to be seen saved. */
+    private final Set<String> passingNames = new HashSet<>();
+
+    private List<Owner> owners = List.of();
     private int ownersEpoch = ExecutionState.FIRST_INCARNATION;
     private int replayEpoch = ExecutionState.FIRST_INCARNATION;
     private int agreedEpoch;
     private boolean open = true;
+    private boolean haveAllAgreed;
 
-    /** The sum of {@link #savedByNode}. */
+    /** The sum of {@link #savedByShard}. */
     private long savedAgain;
+
+    /** How many of the saved results have passed the closed gate. */
+    private int passed;
 
     ReplayGate(Network network) {
         this.network = network;
     }
 
     void see(ExecutionState execution) {
-        List<Owner> owners = execution.shards().stream().map(ShardRecord::owner).toList();
+        owners = execution.shards().stream().map(ShardRecord::owner).toList();
         int latest = Owner.latestIncarnation(owners);
         if (latest > ownersEpoch) {
             replayEpoch = Owner.latestReplay(owners);
             open &= replayEpoch <= ownersEpoch;
             ownersEpoch = latest;
-            // A shard that was handed over must not be counted on two hosts.
-            savedByNode.clear();
+            agreedNodes.clear();
+            haveAllAgreed = false;
+            savedByShard.clear();
             savedAgain = 0;
         }
     }
@@ -74,24 +92,33 @@ final class ReplayGate {
         return !waiting.isEmpty();
     }
 
-    /** Takes a host's answer. Its count only grows while the owners stay, so one that was overtaken does no harm. */
-    void hear(int node, ReplayAgreement agreement, Set<Integer> owners, int savedResults) {
-        if (open || !owners.contains(node) || agreement.epoch() != ownersEpoch) {
+    /** Takes a host's answer. Its counts only grow while the owners stay, so one that was overtaken does no harm. */
+    void hear(int node, ReplayAgreement agreement, Set<Integer> nodes, int savedResults) {
+        if (open || !nodes.contains(node) || agreement.epoch() != ownersEpoch) {
             return;
         }
-        int heard = savedByNode.size();
-        savedAgain -= savedByNode.getOrDefault(node, 0L);
-        savedAgain += savedByNode.merge(node, agreement.savedResults(), Math::max);
-        if (savedByNode.size() > heard && (heard == owners.size() / 2 || heard == 9 * owners.size() / 10)) {
+        agreement.saved().forEach(count -> count(count.shard(), count.results()));
+        int heard = agreedNodes.size();
+        if (agreedNodes.add(node) && (heard == nodes.size() / 2 || heard == 9 * nodes.size() / 10)) {
             LOG.log(
                     Level.DEBUG,
-                    () -> "epoch " + ownersEpoch + " has " + (heard + 1) + " of " + owners.size() + " agreements");
+                    () -> "epoch " + ownersEpoch + " has " + (heard + 1) + " of " + nodes.size() + " agreements");
         }
-        if (savedByNode.size() == owners.size() && savedAgain == savedResults) {
-            LOG.log(
-                    Level.DEBUG,
-                    () -> "epoch " + ownersEpoch + " has all agreements, and the last was node " + node + "'s");
-            open();
+        haveAllAgreed = agreedNodes.size() == nodes.size();
+        openIfAgreed(node, savedResults);
+    }
+
+    /** Hears of each result that the run's state gains. */
+    void hearSaved(String name) {
+        passed += passingNames.remove(name) ? 1 : 0;
+    }
+
+    /** Hears that all of an admitted report is saved. The hosts' own counts would always trail those of shards that keep saving. */
+    void hearAllSaved(Report.Published published, int savedResults) {
+        Owner owner = published.shard() < owners.size() ? owners.get(published.shard()) : Owner.NOBODY;
+        if (!open && owner.incarnation() == published.incarnation()) {
+            count(published.shard(), published.savedBefore() + published.results().size());
+            openIfAgreed(owner.node(), savedResults);
         }
     }
 
@@ -109,26 +136,59 @@ final class ReplayGate {
     void open() {
         open = true;
         agreedEpoch = ownersEpoch;
+        passingNames.clear();
         waiting.forEach(this::invite);
         waiting.clear();
+    }
+
+    /** Says whether none of the results that were withheld can have been saved since, by an earlier proposal or a recovery of the ledger. */
+    boolean stillHolds(WithheldResults withheld, int savedResults) {
+        return withheld.savedThen() == savedResults - passed;
     }
 
     /** Says whether a current owner's report may be saved. If not, it is answered. */
     boolean admits(int node, Report.Published published, List<SavedResult> saved) {
         var owner = new Owner(node, published.incarnation());
         boolean isFirst = published.behind().count() == 0;
-        if (!isFirst && (open || published.behind().savedThen() != saved.size())) {
+        boolean passes = open || isOfAgreedHistory(published);
+        if (!isFirst && (passes || !stillHolds(published.behind(), saved.size()))) {
             invite(published.shard(), owner);
-        } else if (!open) {
+        } else if (!passes) {
             withhold(owner, published, saved);
+        } else if (!open) {
+            waiting.remove(published.shard());
+            ResultList known = ResultList.of(saved);
+            published.results().stream()
+                    .map(SavedResult::name)
+                    .filter(name -> known.named(name) == null)
+                    .forEach(passingNames::add);
         }
-        return open && isFirst;
+        return passes && isFirst;
     }
 
     /** Returns the part of a report that was not admitted whose names are saved. Proposing it compares it, and adds no result. */
     Report.Published repeats(Report.Published published, List<SavedResult> saved) {
         ResultList known = ResultList.of(saved);
         return published.only(name -> !open && known.named(name) != null);
+    }
+
+    /** The first incarnations have nothing to agree with. */
+    private boolean isOfAgreedHistory(Report.Published published) {
+        return published.taint() <= Math.max(agreedEpoch, ExecutionState.FIRST_INCARNATION);
+    }
+
+    private void count(int shard, long results) {
+        savedAgain -= savedByShard.getOrDefault(shard, 0L);
+        savedAgain += savedByShard.merge(shard, results, Math::max);
+    }
+
+    private void openIfAgreed(int lastNode, int savedResults) {
+        if (haveAllAgreed && savedAgain == savedResults) {
+            LOG.log(
+                    Level.DEBUG,
+                    () -> "epoch " + ownersEpoch + " has all agreements, and the last was node " + lastNode + "'s");
+            open();
+        }
     }
 
     private void withhold(Owner owner, Report.Published published, List<SavedResult> saved) {
@@ -146,7 +206,7 @@ final class ReplayGate {
         if (published.behind().count() > 0 || !fresh.isEmpty()) {
             waiting.put(published.shard(), owner);
         }
-        var answer = new Direction.Withheld(published.shard(), published.incarnation(), fresh, same, saved.size());
+        var answer = new Direction.Withheld(published.shard(), published.incarnation(), fresh, same, saved.size() - passed);
         network.toHost(owner.node(), answer.toPacket());
     }
 

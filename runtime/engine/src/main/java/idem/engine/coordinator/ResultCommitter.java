@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which published results are saved, and tells their shards once they are. A result is proposed only if it takes no
- * saved one's place ({@link SavedNames}), comes from its shard's current incarnation, and the replays have caught up
+ * saved one's place ({@link SavedNames}), comes from its shard's current incarnation, and depends on no replay that has yet to catch up
  * ({@link ReplayGate}). Shards repeat their reports, but nothing is proposed that is saved, or that is on its way
  * ({@link SavesUnderWay}). The coordinator calls it under its own lock.
  */
@@ -86,13 +86,14 @@ final class ResultCommitter {
         List<SavedResult> results = state.results();
         for (; countedResults < results.size(); countedResults++) {
             savedChunks += results.get(countedResults).laterChunks().size();
+            gate.hearSaved(results.get(countedResults).name());
         }
         openChunks = state.openChunks();
         savedNames.passOver(state.outOfOrder());
         receipts.see(results);
     }
 
-    /** Takes the execution with which an epoch opens. A recovery stops the saving of new results. */
+    /** Takes the execution with which an epoch opens. A recovery stops the saving of the results that it influences. */
     void seeEpoch(ExecutionState opened) {
         gate.see(opened);
     }
@@ -179,7 +180,7 @@ final class ResultCommitter {
         if (withheld.count() == 0) {
             return false;
         }
-        if (withheld.savedThen() != saved) {
+        if (!gate.stillHolds(withheld, saved)) {
             return true;
         }
         if (census.imbalance() == 0

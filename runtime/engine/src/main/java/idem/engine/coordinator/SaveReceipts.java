@@ -61,6 +61,7 @@ final class SaveReceipts {
             String last = published.results().getLast().name();
             var receipt = new Direction.Saved(published.shard(), published.incarnation(), last, gate.agreedEpoch());
             network.toHost(applied.node, receipt.toPacket());
+            gate.hearAllSaved(published, saved.size());
         }
         return lacking.isEmpty();
     }

@@ -36,6 +36,7 @@ final class LargeValues {
                     || Arrays.equals(value, valueBatch.largeValue())) {
                 shared = new ValueBatch(
                         valueBatch.origin(),
+                        valueBatch.taint(),
                         valueBatch.names(),
                         valueBatch.goodUntil(),
                         valueBatch.contents(),

@@ -1,5 +1,6 @@
 package idem.engine.futures;
 
+import idem.engine.run.Taint;
 import idem.engine.trace.Cause;
 import idem.engine.trace.Tracer;
 import idem.engine.wire.WordCursor;
@@ -37,6 +38,7 @@ public final class Subscriptions implements FutureTable.Listener {
 
     private final int shard;
     private final ValueBatch.Origin origin;
+    private final Taint taint;
     private final Relay relay;
     private final Tracer tracer;
     private final LongSupplier nanoClock;
@@ -74,9 +76,10 @@ public final class Subscriptions implements FutureTable.Listener {
     private long keptBytesAtCheckpoint;
 
     public Subscriptions(
-            ValueBatch.Origin origin, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
+            ValueBatch.Origin origin, Taint taint, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
         this.origin = origin;
         shard = origin.shard();
+        this.taint = taint;
         this.relay = relay;
         this.tracer = tracer;
         this.nanoClock = nanoClock;
@@ -144,6 +147,7 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Opens a value batch, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
     public void receive(ValueBatch valueBatch, boolean fencedOff, int checkpointed, FutureTable table) {
         if (!fencedOff && (checkpointed <= valueBatch.goodUntil() || wasForeseen(valueBatch))) {
+            taint.raiseTo(valueBatch.taint());
             Cell[] _ = table.absorb(new WordCursor(valueBatch.contents()), valueBatch.largeValue());
         } else {
             foresee(valueBatch, checkpointed);
@@ -336,12 +340,12 @@ public final class Subscriptions implements FutureTable.Listener {
     private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {
         List<Cell> small = cells.stream().filter(cell -> !cell.large).toList();
         if (!small.isEmpty()) {
-            relay.spread(ValueBatch.ofSmall(origin, small, checkpointed, chain), nodes);
+            relay.spread(ValueBatch.ofSmall(origin, taint.epoch(), small, checkpointed, chain), nodes);
         }
         cells.stream()
                 .filter(cell -> cell.large)
                 .distinct()
-                .forEach(cell -> relay.spread(ValueBatch.ofLarge(origin, cell, checkpointed, chain), nodes));
+                .forEach(cell -> relay.spread(ValueBatch.ofLarge(origin, taint.epoch(), cell, checkpointed, chain), nodes));
     }
 
     private SubscriberTree audienceOf(Cell cell) {

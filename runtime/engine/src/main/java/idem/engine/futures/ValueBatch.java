@@ -13,6 +13,7 @@ import java.util.List;
 /**
  * Settled futures on their way from their home to the nodes that subscribed.
  *
+ * @param taint the home's {@link idem.engine.run.Taint} when it packed them
  * @param goodUntil the latest checkpoint that a shard may have taken and still open it. A value batch can mention further,
  *     unresolved futures, which nobody pins while it travels, so after a later epoch their homes may have forgotten them.
  *     A shard that has pinned them in all those epochs may open it all the same.
@@ -21,7 +22,7 @@ import java.util.List;
  * @param chain what the values waited for, as the trace has it; empty if they were ready before they were wanted
  */
 public record ValueBatch(
-        Origin origin, List<FutureName> names, int goodUntil, int[] contents, int[] largeValue, byte[] chain) {
+        Origin origin, int taint, List<FutureName> names, int goodUntil, int[] contents, int[] largeValue, byte[] chain) {
     static final int[] NO_LARGE_VALUE = {};
     static final int FOR_EVER = Integer.MAX_VALUE;
 
@@ -33,13 +34,14 @@ public record ValueBatch(
     }
 
     /** Packs small values at a home whose latest checkpoint is that of epoch {@code checkpointed}. */
-    static ValueBatch ofSmall(Origin origin, List<Cell> cells, int checkpointed, byte[] chain) {
-        return of(origin, cells, CellWriter.forValueBatch(), checkpointed, NO_LARGE_VALUE, chain);
+    static ValueBatch ofSmall(Origin origin, int taint, List<Cell> cells, int checkpointed, byte[] chain) {
+        return of(origin, taint, cells, CellWriter.forValueBatch(), checkpointed, NO_LARGE_VALUE, chain);
     }
 
-    static ValueBatch ofLarge(Origin origin, Cell cell, int checkpointed, byte[] chain) {
+    static ValueBatch ofLarge(Origin origin, int taint, Cell cell, int checkpointed, byte[] chain) {
         return of(
                 origin,
+                taint,
                 List.of(cell),
                 CellWriter.forValueBatchOf(cell.name()),
                 checkpointed,
@@ -48,12 +50,13 @@ public record ValueBatch(
     }
 
     private static ValueBatch of(
-            Origin origin, List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue, byte[] chain) {
+            Origin origin, int taint, List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue, byte[] chain) {
         cells.forEach(writer::addWanted);
         var contents = new WordBuffer();
         boolean whole = writer.writeTo(contents).isEmpty();
         return new ValueBatch(
                 origin,
+                taint,
                 cells.stream().map(Cell::name).toList(),
                 whole ? FOR_EVER : checkpointed,
                 Arrays.copyOf(contents.array(), contents.size()),
@@ -63,6 +66,7 @@ public record ValueBatch(
 
     static ValueBatch read(WordCursor in) {
         var origin = new Origin(in.getInt(), in.getInt());
+        int taint = in.getInt();
         List<FutureName> names = new ArrayList<>();
         for (int left = in.getInt(); left > 0; left--) {
             names.add(FutureName.read(in));
@@ -70,12 +74,12 @@ public record ValueBatch(
         int goodUntil = in.getInt();
         int[] contents = in.getWords();
         byte[] chain = in.getBytes();
-        return new ValueBatch(origin, names, goodUntil, contents, in.getWords(), chain);
+        return new ValueBatch(origin, taint, names, goodUntil, contents, in.getWords(), chain);
     }
 
     /** Returns it as it is kept for those who want it later, and so do not wait for whatever it did. */
     ValueBatch withoutChain() {
-        return new ValueBatch(origin, names, goodUntil, contents, largeValue, Arrival.NO_CHAIN);
+        return new ValueBatch(origin, taint, names, goodUntil, contents, largeValue, Arrival.NO_CHAIN);
     }
 
     /** Lists the futures that it mentions without their values. */
@@ -102,7 +106,7 @@ public record ValueBatch(
 
     /** Returns a packet of what {@code out} holds and then this. A large value is copied only once. */
     byte[] toPacket(WordBuffer out) {
-        out.putInt(origin.shard).putInt(origin.incarnation).putInt(names.size());
+        out.putInt(origin.shard).putInt(origin.incarnation).putInt(taint).putInt(names.size());
         names.forEach(name -> name.write(out));
         out.putInt(goodUntil).putWords(contents, 0, contents.length).putBytes(chain);
         return out.putInt(largeValue.length).toBytesWith(largeValue);

@@ -10,9 +10,9 @@ import java.nio.ByteOrder;
  * The start of every packet between two shards.
  *
  * <pre>
- * byte  0     4         8               12          16                20     24    32      40             48
+ * byte  0     4         8               12          16                20     24    32      40             48     52
  *       kind  to shard  to incarnation  from shard  from incarnation  round  time
- * BATCH                                                                            number  log start      body ...
+ * BATCH                                                                            number  log start      taint  body ...
  * PROBE                                                                            sent    log start      end of replay
  * ACK                                                                              taken   at checkpoint  its epoch, gap, linger, room
  * </pre>
@@ -20,15 +20,16 @@ import java.nio.ByteOrder;
  * The round counts how often the sender has gone back, so that it goes back only once for each loss. The time is
  * when it left, by the {@link idem.engine.trace.RunClock}. The batches before the end of the replay were sent to or by an earlier
  * incarnation. Until those have come, the room limits the bytes that may be on their way. A batch has no body if its receiver has had
- * all of that from an earlier incarnation of the sender.
+ * all of that from an earlier incarnation of the sender. The taint is the sender's {@link idem.engine.run.Taint} when it left.
  */
 public final class Header {
-    public static final int BATCH_BYTES = 48;
+    public static final int BATCH_BYTES = 52;
 
     static final int ROUND = 20;
     static final int TIME = 24;
     static final int COUNT = 32;
     static final int FLOOR = 40;
+    static final int TAINT = 48;
     static final int EPOCH = 48;
     static final int GAP = 52;
     static final int LINGER = 56;
@@ -56,6 +57,10 @@ public final class Header {
 
     public static int fromIncarnation(byte[] packet) {
         return getInt(packet, 16);
+    }
+
+    public static int taint(byte[] batch) {
+        return getInt(batch, TAINT);
     }
 
     public static long sentUs(byte[] packet) {

@@ -3,6 +3,7 @@ package idem.engine.links;
 import idem.engine.futures.FutureName;
 import idem.engine.placement.Traffic;
 import idem.engine.run.Owner;
+import idem.engine.run.Taint;
 import idem.engine.trace.RunClock;
 import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
@@ -37,6 +38,7 @@ public final class Links {
 
     private final int shard;
     private final int incarnation;
+    private final Taint taint;
     private final WriteCoalescer coalescer;
     private final PacketBuffer packetBuffer;
     private final Pages pages;
@@ -83,6 +85,12 @@ public final class Links {
         this.pages = pages;
         this.cores = cores;
         incarnation = owners.get(shard).incarnation();
+        taint = new Taint(owners.get(shard));
+    }
+
+    /** Returns the shard's taint, which each batch takes along. */
+    public Taint taint() {
+        return taint;
     }
 
     /** Returns the epoch of the shard's latest checkpoint, committed or not. */
@@ -399,7 +407,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(packetBuffer, new Log(pages), routeTo(peer), cores);
+            link = new OutLink(packetBuffer, new Log(pages), routeTo(peer), taint, cores);
             outgoing.put(peer, link);
         }
         return link;

@@ -3,6 +3,7 @@ package idem.engine.links;
 import idem.engine.futures.FutureName;
 import idem.engine.links.Log.Logged;
 import idem.engine.run.Owner;
+import idem.engine.run.Taint;
 import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class OutLink {
 
     private final PacketBuffer packetBuffer;
     private final Log bytes;
+    private final Taint taint;
     private final int windowBytes;
     private Header.Route route;
     private final List<Logged> log = new ArrayList<>();
@@ -66,12 +68,13 @@ final class OutLink {
 
     private long coveredAtSeal;
 
-    OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, int cores) {
+    OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, Taint taint, int cores) {
         windowBytes = WINDOW_BYTES * Math.min(cores, MOST_WINDOWS);
         roomBytes = windowBytes;
         this.packetBuffer = packetBuffer;
         this.bytes = bytes;
         this.route = route;
+        this.taint = taint;
     }
 
     int node() {
@@ -308,6 +311,7 @@ final class OutLink {
 
     private void transmit(Logged batch, long packetLingerNs) {
         byte[] header = route.stamp(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent++, logStart);
+        Header.setInt(header, Header.TAINT, taint.epoch());
         if (isKnown(batch)) {
             transmitAlone(header);
         } else {

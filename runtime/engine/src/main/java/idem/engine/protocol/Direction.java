@@ -145,7 +145,7 @@ public sealed interface Direction {
      * Replays have yet to catch up, so these results of a shard must wait.
      *
      * @param alreadySaved the others that it reported
-     * @param savedThen how many the run has saved
+     * @param savedThen how many the run has saved, but for those that passed the closed gate. If that grows, these may be among them.
      */
     record Withheld(int shard, int incarnation, List<String> names, List<String> alreadySaved, int savedThen)
             implements Direction {}

@@ -92,12 +92,16 @@ public sealed interface Report {
     /**
      * Results whose blobs are stored, in the order published.
      *
+     * @param taint that of each of them, or if there are none, of the first that is withheld
+     * @param savedBefore how many of its other results the shard knows to be saved
      * @param ordinals by name; empty from a shard's first incarnation, which replays nothing
      * @param behind the shard's earlier results that are withheld; if there are any, these can't be saved, and may be none
      */
     record Published(
             int shard,
             int incarnation,
+            int taint,
+            long savedBefore,
             List<SavedResult> results,
             List<ResultTrace> traces,
             Map<String, Ordinal> ordinals,
@@ -107,6 +111,8 @@ public sealed interface Report {
             return new Published(
                     shard,
                     incarnation,
+                    taint,
+                    savedBefore,
                     results.stream().filter(result -> names.test(result.name())).toList(),
                     traces.stream().filter(trace -> names.test(trace.name())).toList(),
                     ordinals,

@@ -3,7 +3,7 @@ package idem.engine.protocol;
 /**
  * Sums up the results that the coordinator has declined to save until replays have caught up.
  *
- * @param savedThen the fewest results that the run had saved when it declined one. If it has more now, those may be among them.
+ * @param savedThen the least {@link Direction.Withheld#savedThen} with which it declined one
  */
 public record WithheldResults(long count, int savedThen) {
     public static final WithheldResults NONE = new WithheldResults(0, Integer.MAX_VALUE);

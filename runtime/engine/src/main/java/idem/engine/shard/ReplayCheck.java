@@ -76,7 +76,7 @@ final class ReplayCheck {
         if (!hasAnyRestarted()) {
             return;
         }
-        var next = new ReplayAgreement(hasAgreed() ? ownersEpoch : 0, parts.results.savedCount());
+        var next = ReplayAgreement.of(hasAgreed() ? ownersEpoch : 0, parts.index, parts.results.savedCount());
         if (!next.equals(agreement)) {
             agreement = next;
         }
@@ -96,7 +96,7 @@ final class ReplayCheck {
     ReplayAgreement agreementAsBystander(int epoch) {
         return parts.futures.sightings().areAnyExpected()
                 ? ReplayAgreement.NONE
-                : new ReplayAgreement(epoch, parts.results.savedCount());
+                : ReplayAgreement.of(epoch, parts.index, parts.results.savedCount());
     }
 
     BitSet sources() {

@@ -8,6 +8,7 @@ import idem.engine.protocol.Report;
 import idem.engine.protocol.WithheldResults;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.Taint;
 import idem.engine.serving.Services;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
  * The results that a shard has published and that are not yet saved. They are stored side by side, and then recorded in
  * order. Saving need not wait for a checkpoint: a replay publishes the same bytes, which is checked.
  *
- * <p>While replays catch up, the coordinator has new results withheld. Pausing their objects could keep a replay from ever
+ * <p>While replays catch up, the coordinator has the results that they may have influenced withheld. Pausing their objects could keep a replay from ever
  * catching up. So past a bound, only the store keeps their bytes.
  */
 final class Results implements Services.ResultSink {
@@ -76,6 +77,7 @@ final class Results implements Services.ResultSink {
 
     private final int shard;
     private final int incarnation;
+    private final Taint taint;
     private final ShardEnvironment world;
     private final Driver driver;
     private final Tracer tracer;
@@ -100,9 +102,10 @@ final class Results implements Services.ResultSink {
     private long retryNs = RETRY_NS;
     private volatile long savedCount;
 
-    Results(int shard, int incarnation, ShardEnvironment world, Driver driver, Tracer tracer) {
+    Results(int shard, int incarnation, Taint taint, ShardEnvironment world, Driver driver, Tracer tracer) {
         this.shard = shard;
         this.incarnation = incarnation;
+        this.taint = taint;
         this.world = world;
         this.driver = driver;
         this.tracer = tracer;
@@ -288,7 +291,7 @@ final class Results implements Services.ResultSink {
 
     private void queue(String name, ResultContent content, Ordinal ordinal) {
         LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
-        var result = new UnsavedResult(name, content, ordinal, tracer.published(name));
+        var result = new UnsavedResult(name, content, ordinal, tracer.published(name), taint.epoch());
         offered.addLast(result);
         offeredBytes += result.content.bytes();
     }
@@ -356,7 +359,10 @@ final class Results implements Services.ResultSink {
         packedNs = nowNs;
     }
 
-    private void report(List<UnsavedResult> results, long nowNs) {
+    /** Reports only those with the first one's taint, so that none waits for a replay that has influenced only later ones. */
+    private void report(List<UnsavedResult> candidates, long nowNs) {
+        int firstTaint = (candidates.isEmpty() ? withheld.getFirst() : candidates.getFirst()).taint;
+        List<UnsavedResult> results = candidates.stream().takeWhile(result -> result.taint == firstTaint).toList();
         List<SavedResult> stored = results.stream()
                 .map(result -> result.content.savedAs(result.name))
                 .toList();
@@ -380,9 +386,8 @@ final class Results implements Services.ResultSink {
                                     ? result.ordinal
                                     : result.ordinal.withoutPatterns()));
         }
-        world.network()
-                .toCoordinator(
-                        new Report.Published(shard, incarnation, stored, traces, ordinals, withholding).toPacket());
+        var report = new Report.Published(shard, incarnation, firstTaint, savedCount, stored, traces, ordinals, withholding);
+        world.network().toCoordinator(report.toPacket());
     }
 
     /** Only the first result gets bytes back to store them again. If they are lost, only a run from the start can compute them. */

@@ -35,6 +35,7 @@ final class ShardImage {
 
     Snapshot write(ImageChain foundation, @Nullable DeferredValues deferred) {
         var out = new ImageWriter(parts.world.program().statics(), foundation, parts.paging);
+        out.writeInt(parts.links.taint().epoch());
         var draft = new CheckpointParticipant.Draft(out, CellWriter.forCheckpointOf(parts.futures), deferred);
         participants.forEach(participant -> participant.write(draft));
         return new Snapshot(out.finish(), draft.valuesInUse);
@@ -46,6 +47,8 @@ final class ShardImage {
                 layers.stream().filter(not(DeferredValues::isLayer)).toList();
         List<byte[]> deferred = layers.stream().filter(DeferredValues::isLayer).toList();
         var in = new ImageReader(parts.world.program().statics(), LayerBlob.images(stored), parts.paging);
+        // It comes first, since the batches that are sent again take it along.
+        parts.links.taint().raiseTo(in.readInt());
         LayerBlob.resend(stored.getLast(), parts.links);
         participants.forEach(participant -> participant.read(in, deferred));
         return in;

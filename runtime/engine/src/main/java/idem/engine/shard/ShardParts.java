@@ -79,6 +79,7 @@ final class ShardParts {
         incarnation = runView.owners().get(index).incarnation();
         subscriptions = new Subscriptions(
                 new ValueBatch.Origin(index, incarnation),
+                links.taint(),
                 world.relay(),
                 tracer,
                 world.nanoClock(),
@@ -123,7 +124,7 @@ final class ShardParts {
                 new TapeDeck(world.cache(), program.tapeSalt(), driver::post, this::giveUpPlan),
                 world.tuning().queueBytes());
         channelTable.tell(population, sends);
-        results = new Results(index, incarnation, world, driver, tracer);
+        results = new Results(index, incarnation, links.taint(), world, driver, tracer);
         tasks = new TaskQueue(
                 futures,
                 this::awaitTask,

@@ -9,13 +9,17 @@ final class UnsavedResult {
     final Ordinal ordinal;
     final ResultTrace trace;
 
+    /** The shard's {@link idem.engine.run.Taint} when it published this. */
+    final int taint;
+
     /** It changes only when the result goes into a pack. */
     ResultContent content;
 
-    UnsavedResult(String name, ResultContent content, Ordinal ordinal, ResultTrace trace) {
+    UnsavedResult(String name, ResultContent content, Ordinal ordinal, ResultTrace trace, int taint) {
         this.name = name;
         this.content = content;
         this.ordinal = ordinal;
         this.trace = trace;
+        this.taint = taint;
     }
 }

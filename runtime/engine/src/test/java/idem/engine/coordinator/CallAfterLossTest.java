@@ -71,7 +71,7 @@ class CallAfterLossTest {
                 List.of(),
                 false,
                 0,
-                new ReplayAgreement(caughtUp ? epoch : 0, 0),
+                new ReplayAgreement(caughtUp ? epoch : 0, List.of()),
                 List.of());
         coordinator.receive(1, status.toPacket());
     }

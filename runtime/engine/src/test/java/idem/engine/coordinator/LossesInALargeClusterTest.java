@@ -358,7 +358,7 @@ class LossesInALargeClusterTest {
     }
 
     private void allAgree() {
-        var agreement = new ReplayAgreement(state.execution().epoch(), 0);
+        var agreement = new ReplayAgreement(state.execution().epoch(), List.of());
         members.forEach(member -> coordinator.receive(member.node(), new Report.Agreed(agreement).toPacket()));
     }
 

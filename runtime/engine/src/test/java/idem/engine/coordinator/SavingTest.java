@@ -167,7 +167,7 @@ class SavingTest {
         moveTo(1);
         moveTo(0);
         int agreed = state.execution().epoch();
-        coordinator.receive(0, new Report.Agreed(new ReplayAgreement(agreed, 0)).toPacket());
+        coordinator.receive(0, new Report.Agreed(new ReplayAgreement(agreed, List.of())).toPacket());
         publish(0, agreed);
         assertThat(told).containsExactly(new Direction.Saved(0, agreed, "sum", agreed));
         if (isReplayedAgain) {
@@ -230,7 +230,7 @@ class SavingTest {
     private void publish(int shard, int incarnation, List<SavedResult> results) {
         coordinator.receive(
                 0,
-                new Report.Published(shard, incarnation, results, List.of(), Map.of(), WithheldResults.NONE)
+                new Report.Published(shard, incarnation, incarnation, 0, results, List.of(), Map.of(), WithheldResults.NONE)
                         .toPacket());
         update();
     }

@@ -177,7 +177,7 @@ class FutureTableTest {
     @Test
     void aRestoredShardNamesOnlyTheLinksThatItsCheckpointPinned() {
         Cell last = history(table(true));
-        ValueBatch valueBatch = ValueBatch.ofSmall(new ValueBatch.Origin(0, 2), List.of(last), 0, new byte[0]);
+        ValueBatch valueBatch = ValueBatch.ofSmall(new ValueBatch.Origin(0, 2), 2, List.of(last), 0, new byte[0]);
         for (boolean lacked : new boolean[] {true, false}) {
             FutureTable before = table(false);
             if (lacked) {
@@ -311,7 +311,7 @@ class FutureTableTest {
     }
 
     private static Cell take(FutureTable table, Cell large) {
-        ValueBatch valueBatch = ValueBatch.ofLarge(new ValueBatch.Origin(0, 2), large, 0, new byte[0]);
+        ValueBatch valueBatch = ValueBatch.ofLarge(new ValueBatch.Origin(0, 2), 2, large, 0, new byte[0]);
         return table.absorb(new WordCursor(valueBatch.contents()), valueBatch.largeValue())[0];
     }
 

@@ -87,7 +87,7 @@ class RelayTest {
     @Test
     void aHostThatKnowsNoOwnersYetTakesALargeValueThatNobodyWants() {
         var large = new ValueBatch(
-                ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[] {1}, Arrival.NO_CHAIN);
+                ORIGIN, 2, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[] {1}, Arrival.NO_CHAIN);
         relays.get(HOME).spread(large, List.of(MIDDLE));
         ownersAreKnown = false;
 
@@ -166,7 +166,7 @@ class RelayTest {
     @Test
     void aLargeValueIsPassedOnByTheNodeThatItsSubscriberWasReferredTo() {
         var valueBatch = new ValueBatch(
-                ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
+                ORIGIN, 2, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2, 3).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
 
@@ -211,7 +211,7 @@ class RelayTest {
     @Test
     void norIsItPassedOnToASubscriberThatWasReferredToIt() {
         var valueBatch = new ValueBatch(
-                ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
+                ORIGIN, 2, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
         relays.get(HOME).spread(valueBatch, List.of(1));
@@ -249,6 +249,7 @@ class RelayTest {
     private static ValueBatch valueBatchOf(FutureName name) {
         return new ValueBatch(
                 ORIGIN,
+                2,
                 List.of(name),
                 ValueBatch.FOR_EVER,
                 new int[] {42},

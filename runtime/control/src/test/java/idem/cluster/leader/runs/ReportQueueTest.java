@@ -33,7 +33,7 @@ class ReportQueueTest {
         for (int node = 0; node < HOSTS; node++) {
             queue.add(new ReportQueue.Packet(1, node, new Report.CheckpointDeclined(3).toPacket()));
         }
-        var published = new Report.Published(0, 2, List.of(), List.of(), Map.of(), WithheldResults.NONE);
+        var published = new Report.Published(0, 2, 2, 0, List.of(), List.of(), Map.of(), WithheldResults.NONE);
         queue.add(new ReportQueue.Packet(1, PUBLISHER, published.toPacket()));
         loop.add(() -> heard.add(LOSS));
         while (!loop.isEmpty()) {
@@ -89,7 +89,7 @@ class ReportQueueTest {
     }
 
     private static Report.Published offer(int shard, int incarnation) {
-        return new Report.Published(shard, incarnation, List.of(), List.of(), Map.of(), WithheldResults.NONE);
+        return new Report.Published(shard, incarnation, incarnation, 0, List.of(), List.of(), Map.of(), WithheldResults.NONE);
     }
 
     private static byte[] statusIn(int epoch) {
