@@ -160,7 +160,6 @@ class WithheldResultsTest {
         assertThat(script.machineOf("thinker")).isNotSameAs(script.machineOf("printer"));
         long before = Footprint.bytesOnFullestNode(script.cluster);
         script.cluster.crash(script.machineOf("thinker"));
-        script.runUntil(() -> script.state().recoveries() > 0);
         script.move("marker", script.nodeWithout("thinker", "printer", "idler"), RunCommand.Cause.PLACEMENT);
         script.cluster.lost = _ -> false;
         long most = 0;
