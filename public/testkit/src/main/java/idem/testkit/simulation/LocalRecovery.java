@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import java.util.function.Consumer;
@@ -20,21 +21,46 @@ record LocalRecovery(Cluster cluster) implements Checker {
         if (!(command instanceof RunCommand.Reassign reassign) || after.recoveries() == before.recoveries()) {
             return;
         }
+        long sinceNs = cluster.proposedNs.getOrDefault(command, cluster.timeline.nowNs()) - LATELY_NS;
         if (reassign.cause() == RunCommand.Cause.LOST_CHECKPOINT) {
-            if (!cluster.storage.hasMissedCheckpoint()) {
+            if (!isExcused(before.execution(), after.execution(), sinceNs)) {
                 breach.accept("every shard started afresh, though no checkpoint was out of reach");
             }
             return;
         }
-        long sinceNs = cluster.proposedNs.getOrDefault(command, cluster.timeline.nowNs()) - LATELY_NS;
         for (RunCommand.Move move : reassign.moves()) {
             Node owner = cluster.nodes.get(before.ownerOf(move.shard()));
-            boolean lost = owner.isDead() || cluster.suspectedNs.getOrDefault(owner.number, Long.MIN_VALUE) > sinceNs;
+            boolean lost = owner.isDead() || wasSuspected(owner, sinceNs);
             if (!lost && (move.cause() == RunCommand.Cause.LOST_NODE || !hadBrokenWire(owner.machine, sinceNs))) {
                 breach.accept(
                         "shard " + move.shard() + " was rolled back, though its node has not lately been suspected");
             }
         }
+    }
+
+    /** A run may give a commit up only if that is gone. It may shelve one that is out of reach, and leave any for one that is further on. */
+    private boolean isExcused(ExecutionState before, ExecutionState after, long sinceNs) {
+        if (cluster.storage.hasMissedCheckpoint() || after.ranMs() > before.ranMs()) {
+            return true;
+        }
+        boolean isShelved = after.shelved().stream().anyMatch(kept -> kept.ranMs() >= before.ranMs());
+        return isShelved
+                && (cluster.storage.hasMissedCheckpointForNow()
+                        || before.shards().stream()
+                                .flatMap(shard -> shard.checkpoint().stream())
+                                .filter(layer -> !layer.isInitial())
+                                .anyMatch(layer -> layer.blob().holders().stream().allMatch(disk -> wasAway(disk, sinceNs))));
+    }
+
+    private boolean wasAway(int disk, long sinceNs) {
+        return cluster.machines.stream()
+                .filter(machine -> machine.disk.id == disk && machine.node != null)
+                .allMatch(machine -> cluster.nodes.stream()
+                        .anyMatch(node -> node.machine.equals(machine) && wasSuspected(node, sinceNs)));
+    }
+
+    private boolean wasSuspected(Node node, long sinceNs) {
+        return cluster.suspectedNs.getOrDefault(node.number, Long.MIN_VALUE) > sinceNs;
     }
 
     /** Only that is a reason to set a node aside. The network is asked, since the coordinator's word would prove nothing. */

@@ -4,8 +4,6 @@ import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
-import idem.engine.run.ExecutionState;
-import idem.engine.run.Fallback;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -15,10 +13,8 @@ import java.util.concurrent.CompletableFuture;
 /** A model of one node's access to the replicated store. */
 final class NodeBlobs implements Blobs {
     private static final long RETRY_NS = 400 * Timeline.MS;
-    /** No outage that is much shorter than the wait excuses a run for starting again. That is as long as its work, within these limits. */
+    /** No fetch that is much shorter than a host's patience excuses a run for going back. */
     private static final long LEAST_OUTAGE_NS = 14 * Timeline.SECOND;
-
-    private static final long USUAL_OUTAGE_NS = 85 * Timeline.SECOND;
 
     private final Node node;
     private final Cluster cluster;
@@ -83,13 +79,8 @@ final class NodeBlobs implements Blobs {
     }
 
     private void noteIfLate(BlobRef blob, long startNs) {
-        ExecutionState execution = cluster.log.state().execution();
-        long workMs = execution.ranMs()
-                - execution.nextFallback().map(Fallback::ranMs).orElse(0L);
-        long workNs = workMs * Timeline.MS - 5 * Timeline.SECOND;
-        if (cluster.timeline.nowNs() - startNs
-                > Math.clamp(workNs, LEAST_OUTAGE_NS, Math.max(USUAL_OUTAGE_NS, workNs / 10))) {
-            cluster.storage.miss(blob);
+        if (cluster.timeline.nowNs() - startNs > LEAST_OUTAGE_NS) {
+            cluster.storage.missForNow(blob);
         }
     }
 

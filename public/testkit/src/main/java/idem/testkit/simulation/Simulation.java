@@ -225,7 +225,9 @@ public final class Simulation {
                 case PLACEMENT -> "placements";
                 case LOST_NODE -> "recoveries from a lost node";
                 case LOST_CHECKPOINT ->
-                    before.nextFallback().isPresent() && !reassign.afresh()
+                    reassign.shelving() != null && reassign.shelving().resumes() != 0
+                            ? "returns to a shelved commit"
+                            : before.nextFallback().isPresent() && !reassign.afresh()
                             ? "returns to a fallback"
                             : "recoveries from a lost checkpoint";
             };

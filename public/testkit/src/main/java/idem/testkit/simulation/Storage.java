@@ -30,6 +30,7 @@ final class Storage {
     private final Set<Disk.Copy> durable = new LinkedHashSet<>();
     private final Map<Disk.Copy, Set<Integer>> droppedFrom = new HashMap<>();
     private boolean checkpointMissed;
+    private boolean checkpointMissedForNow;
     private boolean programDestroyed;
 
     Storage(Cluster cluster) {
@@ -97,9 +98,22 @@ final class Storage {
                 droppedFrom.getOrDefault(copy, Set.of()), layer.blob().holders());
     }
 
-    /** Notes that a blob is beyond a node's reach, for good or for minutes. That is no fault's doing if it is outdated. */
+    /** Notes that a blob is gone for good. That is no fault's doing if it is outdated. */
     void miss(BlobRef blob) {
-        checkpointMissed |= cluster.log.state().execution().shards().stream()
+        checkpointMissed |= isCommitted(blob);
+    }
+
+    /** Notes that a blob has long been beyond a node's reach. */
+    void missForNow(BlobRef blob) {
+        checkpointMissedForNow |= isCommitted(blob);
+    }
+
+    boolean hasMissedCheckpointForNow() {
+        return checkpointMissedForNow;
+    }
+
+    private boolean isCommitted(BlobRef blob) {
+        return cluster.log.state().execution().shards().stream()
                 .flatMap(shard -> shard.checkpoint().stream())
                 .anyMatch(layer -> layer.blob().equals(blob));
     }

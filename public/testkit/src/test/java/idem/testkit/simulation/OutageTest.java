@@ -3,7 +3,9 @@ package idem.testkit.simulation;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.checkpoint.Layer;
 import idem.engine.run.BlockedReason;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
 import idem.engine.run.ShardRecord;
 import idem.examples.stencil.Stencil;
@@ -13,12 +15,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many nodes are away, with sound disks, while the voters stay. */
 class OutageTest {
     private static final int MACHINES = 16;
     private static final long HALF_AN_HOUR_MS = 1_800_000;
+    private static final String FRESH_STARTS = "recoveries from a lost checkpoint";
+    private static final String RETURNS = "returns to a shelved commit";
 
     private final Script script = new Script(
             Workload.sized(Stencil.class, "width=8", "height=6", "steps=1500", "report_every=150"), MACHINES, 48);
@@ -31,41 +35,92 @@ class OutageTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"60000, 45", "100000, 80", HALF_AN_HOUR_MS + ", 170"})
-    void aCheckpointWhoseHoldersAreAwayIsWaitedFor(long pretendedMs, int seconds) {
+    @ValueSource(longs = {0, 60_000, HALF_AN_HOUR_MS})
+    void aCheckpointWhoseHoldersAreAwayIsComputedAgainWithinSeconds(long pretendedMs) {
         commitSomeWork(pretendedMs);
+        var _ = crashAnOwnerAndItsHolders();
+        long crashedNs = script.cluster.timeline.nowNs();
+
+        runUntilItGoesBack();
+
+        assertThat(script.cluster.timeline.nowNs() - crashedNs).isLessThan(6 * SECOND);
+        assertThat(finish().of(FRESH_STARTS)).isOne();
+    }
+
+    @Test
+    void holdersThatAreBackInAMomentCostNoOtherShardItsWork() {
+        commitSomeWork(HALF_AN_HOUR_MS);
         List<Machine> away = crashAnOwnerAndItsHolders();
-        pass(seconds);
+        pass(3);
+        assertThat(blockedReason()).map(BlockedReason::lack).contains(BlockedReason.Lack.CHECKPOINT);
+
+        away.forEach(script.cluster::boot);
+
+        assertThat(finish().of(FRESH_STARTS)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRunGoesOnFromItIfTheyReturnFirst(boolean underANewLeader) {
+        commitSomeWork(HALF_AN_HOUR_MS);
+        List<Machine> away = crashAnOwnerAndItsHolders();
+        ExecutionState before = script.state().execution();
+        runUntilItGoesBack();
+        script.runUntil(() -> script.state().execution().ranMs() > 0);
         assertThat(blockedReason()).map(BlockedReason::lack).contains(BlockedReason.Lack.CHECKPOINT);
         assertThat(blockedReason().orElseThrow().disks())
                 .isNotEmpty()
                 .isSubsetOf(away.stream().map(machine -> machine.disk.id).toList());
+        for (Leader old = script.leader(); underANewLeader && old.equals(script.leader()); ) {
+            script.cluster.log.elect();
+        }
+
         away.forEach(script.cluster::boot);
+        script.runUntil(() -> script.state().execution().ranMs() >= before.ranMs());
 
-        assertThat(finishAndCountFreshStarts()).isZero();
+        assertThat(checkpointsOf(script.state().execution())).isEqualTo(checkpointsOf(before));
+        assertThat(finish().of(RETURNS)).isOne();
     }
 
     @Test
-    void itIsComputedAgainIfTheyNeverReturn() {
+    void itKeepsWhatItHasComputedAgainIfTheyLeaveOnceMore() {
         commitSomeWork(HALF_AN_HOUR_MS);
-        var _ = crashAnOwnerAndItsHolders();
-        pass(190);
-        assertThat(finishAndCountFreshStarts()).isOne();
+        List<Machine> away = crashAnOwnerAndItsHolders();
+        runUntilItGoesBack();
+        script.runUntil(() -> script.state().execution().ranMs() > 0);
+        away.forEach(script.cluster::boot);
+        script.runUntil(() -> script.state().execution().ranMs() >= HALF_AN_HOUR_MS);
+        long computedMs = script.state().execution().shelved().getFirst().ranMs();
+
+        away.forEach(script.cluster::crash);
+        script.runUntil(() -> script.state().execution().ranMs() < HALF_AN_HOUR_MS);
+
+        assertThat(script.state().execution().ranMs()).isPositive().isEqualTo(computedMs);
+        assertThat(finish().of(FRESH_STARTS)).isOne();
     }
 
     @Test
-    void oneThatTookSecondsIsComputedAgainAfterTheLeastWait() {
-        assertThat(waitOfAYoungRunNs()).isBetween(15 * SECOND, 25 * SECOND);
-        assertThat(finishAndCountFreshStarts()).isOne();
+    void itIsGivenUpOnceTheRunHasSavedANewResult() {
+        commitSomeWork(HALF_AN_HOUR_MS);
+        List<Machine> away = crashAnOwnerAndItsHolders();
+        runUntilItGoesBack();
+        assertThat(script.state().execution().shelved()).hasSize(1);
+        int saved = script.state().results().size();
+
+        script.runUntil(() -> script.state().execution().shelved().isEmpty());
+
+        assertThat(script.state().results()).hasSizeGreaterThan(saved);
+        away.forEach(script.cluster::boot);
+        assertThat(finish().of(RETURNS)).isZero();
     }
 
-    private long waitOfAYoungRunNs() {
-        commitSomeWork(0);
-        var _ = crashAnOwnerAndItsHolders();
-        long crashedNs = script.cluster.timeline.nowNs();
-
+    private void runUntilItGoesBack() {
+        script.cluster.leastRanMs = 0;
         script.runUntil(() -> script.state().execution().ranMs() == 0);
-        return script.cluster.timeline.nowNs() - crashedNs;
+    }
+
+    private static List<List<Layer>> checkpointsOf(ExecutionState execution) {
+        return execution.shards().stream().map(ShardRecord::checkpoint).toList();
     }
 
     @Test
@@ -131,10 +186,10 @@ class OutageTest {
         script.runUntil(() -> script.cluster.timeline.nowNs() >= untilNs);
     }
 
-    private long finishAndCountFreshStarts() {
+    private Coverage finish() {
         Verdict verdict = script.finish();
         assertThat(verdict.violations()).isEmpty();
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
-        return verdict.coverage().of("recoveries from a lost checkpoint");
+        return verdict.coverage();
     }
 }

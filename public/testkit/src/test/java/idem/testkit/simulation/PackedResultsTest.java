@@ -4,10 +4,12 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.host.HostSettings;
+import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
 import java.util.HashSet;
 import java.util.Set;
@@ -42,10 +44,11 @@ class PackedResultsTest {
     @Test
     void withheldPacksThatOnlyTheStoreHasOutliveTheirShardsNodeAndAreStoredAgain() {
         var conditions =
-                new Conditions(5, 3, new HostSettings(1, 64 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0);
+                new Conditions(6, 4, new HostSettings(1, 64 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0);
         Script script = new Script(Workload.sized(Press.class), conditions).withoutCheckpoints();
         script.runUntilSaved(1);
         script.cluster.crash(script.machineOf("thinker"));
+        script.move("marker", script.nodeWithout("thinker", "printer", "idler"), RunCommand.Cause.PLACEMENT);
         script.cluster.lost = _ -> false;
         long untilNs = script.cluster.timeline.nowNs() + 3600 * MS;
         script.runUntil(() -> script.cluster.timeline.nowNs() >= untilNs);
@@ -61,15 +64,17 @@ class PackedResultsTest {
         assertThat(script.state().results().reversed().get(SLIPS / 3)).matches(SavedResult::isPacked);
     }
 
-    /** The printer publishes more than a shard holds in memory while the thinker replays. */
+    /** The printer publishes more than a shard holds in memory while the thinker replays. That waits, since its mark comes from another replay. */
     public static final class Press implements Program {
         @Override
         public void wire(Wiring wiring) {
             Publisher slips = wiring.publisher("slip-*");
+            WithheldResultsTest.Press.Marker marker = wiring.create(
+                    "marker", WithheldResultsTest.Press.Marker.class, word -> Future.of(spin(word, 1_500_000)));
             WithheldResultsTest.Press.Printer printer =
                     wiring.create("printer", WithheldResultsTest.Press.Printer.class, word -> {
                         slips.publish("slip-title", "" + word);
-                        byte mark = (byte) (spin(word, 1_500_000) | 1);
+                        byte mark = (byte) (marker.markOf(word).get() | 1);
                         for (int slip = 0; slip < SLIPS; slip++) {
                             byte[] content = new byte[40_000];
                             content[slip] = mark;

@@ -194,7 +194,7 @@ public final class Leadership implements BlobCatalogue {
                         () -> queue.review(term.ledger(), replicas.addresses()),
                         Map::of),
                 membership::publish);
-        this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
+        this.coordinators = new Coordinators(term, replicationCheck, layers, queue, ports, coordinating);
         health.preside(new Court(term, coordinators, readiness));
         var indexes = new VoterIndexes(replicas, calls);
         var buildCalls = new BuildCalls(term, calls, replicas);

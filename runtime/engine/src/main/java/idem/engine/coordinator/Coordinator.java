@@ -66,6 +66,7 @@ public final class Coordinator {
     private final TraceKeeper trace;
     private final ShardMover mover;
     private final Homecoming homecoming;
+    private final Shelf shelf;
     private final Borrowing borrowing;
     private final ResultCommitter results;
     private final MemoryPolicy memory;
@@ -79,7 +80,7 @@ public final class Coordinator {
     private final ChurnDetector churn = new ChurnDetector();
     private final WorkerGrace grace = new WorkerGrace();
     private final DrainFirst drainFirst = new DrainFirst();
-    private final OutageTimer outage = new OutageTimer();
+    private final Outage outage = new Outage();
     private final Tries endings;
 
     /** Since the last commit, or the last wait for nodes that were away. */
@@ -87,9 +88,6 @@ public final class Coordinator {
 
     /** It is null unless the run is running. */
     private @Nullable EpochContext known;
-
-    /** It differs from the state in which the epoch began by its fallbacks, which change without ending one. */
-    private @Nullable ExecutionState latestExecution;
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private volatile Skipping skipping = Skipping.NONE;
@@ -123,6 +121,7 @@ public final class Coordinator {
         trace = new TraceKeeper(proposer, nanoClock);
         mover = new ShardMover(network, proposer, pool, trace, nanoClock, nowNs);
         homecoming = new Homecoming(pool);
+        shelf = new Shelf(pool, homecoming, nowNs);
         borrowing = new Borrowing(network, pool);
         results = new ResultCommitter(network, proposer, nowNs);
         memory = new MemoryPolicy(
@@ -161,6 +160,11 @@ public final class Coordinator {
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
     public synchronized void setBystanders(List<Member> nodes) {
         pool.setBystanders(nodes);
+    }
+
+    /** Tells it on which further disks repair has put a layer, by its hash. Any thread may call the function. */
+    public synchronized void setRepairedCopies(Function<String, List<Integer>> disksByHash) {
+        homecoming.setRepairedCopies(disksByHash);
     }
 
     /** Names the attached workers whose servers are live and not slow, whatever they are themselves. */
@@ -240,7 +244,6 @@ public final class Coordinator {
         effort.count(Effort.Step.MEMBER, members.size());
         see(members, absent);
         ExecutionState execution = state.execution();
-        latestExecution = execution;
         skipping = state.skipping();
         memory.see(execution);
         if (known == null || execution.epoch() > known.epoch().number()) {
@@ -338,8 +341,8 @@ public final class Coordinator {
                 }
             }
             case Report.CheckpointDeclined declined -> abandon(known.execution(), declined.epoch());
-            case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
-            case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
+            case Report.CheckpointLost lost -> giveUpCheckpoint(known, lost);
+            case Report.ResultLost lost -> giveUpResult(known, lost);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full -> memory.hear(known, node, full);
@@ -377,7 +380,12 @@ public final class Coordinator {
     public synchronized Optional<BlockedReason> blockedReason() {
         long nowNs = nanoClock.getAsLong();
         Optional<BlockedReason> withheld = results.blockedReason(nowNs);
-        return outage.blockedReason(() -> NodePool.disksOf(pool.away()), nowNs).or(() -> withheld);
+        Optional<BlockedReason> computedAgain = Optional.of(shelf.awaitedDisks())
+                .filter(not(List::isEmpty))
+                .map(disks -> new BlockedReason(BlockedReason.Lack.CHECKPOINT, disks));
+        return outage.blockedReason(() -> NodePool.disksOf(pool.away()), nowNs)
+                .or(() -> computedAgain)
+                .or(() -> withheld);
     }
 
     private Rebalancer newRebalancer(RunState state) {
@@ -460,12 +468,17 @@ public final class Coordinator {
                 missed, pool.live(), node -> pool.hasHeard(node) && !memory.hasGivenUp(), nanoClock.getAsLong())) {
             return;
         }
+        List<Integer> holders =
+                lacksOwners ? homecoming.holdersAwaited(now, shard -> mover.hasStandby(now, shard)) : List.of();
         if (!lacksOwners) {
             homecoming.end();
-        } else if (awaitsFirstStatus(now) || awaitsReturns(now) || memory.holdsRecoveryBack()) {
+        } else if (awaitsFirstStatus(now) || awaitsReturns(now, holders) || memory.holdsRecoveryBack()) {
             return;
         }
         Optional<String> alarm = alarm();
+        Optional<RunCommand.Shelving> shelving = lacksOwners || !now.isPlaced() || now.execution().ended()
+                ? Optional.empty()
+                : shelf.review(now, results.saved().size(), uncommittedNs(), nanoClock.getAsLong());
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
@@ -476,6 +489,8 @@ public final class Coordinator {
                 scheduler.startsAmongHundreds(nanoClock.getAsLong());
             }
             mover.start(now);
+        } else if (!holders.isEmpty()) {
+            goBack(now, true);
         } else if (lacksOwners) {
             if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {
                 scheduler.lost(nanoClock.getAsLong());
@@ -490,6 +505,8 @@ public final class Coordinator {
             mover.recover(now, mayCarry && haveCheckpointsBegun(now));
         } else if (mover.hasSealedShards(now)) {
             mover.finishHandovers(now);
+        } else if (shelving.isPresent()) {
+            follow(now, shelving.get());
         } else if (now.execution().ended()) {
             finish(now.execution());
         } else if (now.epoch().isComplete() && now.epoch().isPartial()) {
@@ -517,20 +534,19 @@ public final class Coordinator {
                 && now.epoch().owners().stream().anyMatch(pool::isLive);
     }
 
-    /**
-     * A recovery that can't fetch a checkpoint gains nothing, and fences off owners that could go on without a replay when they are back.
-     * It still begins in time for the run to start afresh no later for having waited, and repair may have made another copy.
-     */
-    private boolean awaitsReturns(EpochContext now) {
-        List<Integer> holders = pool.isLarge() ? homecoming.holdersAwaited(now) : List.of();
-        if (!holders.isEmpty()) {
+    /** A recovery that can't fetch a checkpoint gains nothing, and fences off owners that could go on without a replay when they are back. */
+    private boolean awaitsReturns(EpochContext now, List<Integer> holders) {
+        long nowNs = nanoClock.getAsLong();
+        if (!holders.isEmpty() && homecoming.isWorthWaiting(uncommittedNs(), now.execution().ranMs() * 1_000_000, nowNs)) {
             await(BlockedReason.Lack.CHECKPOINT, holders);
-            if (latestExecution != null && !outage.favoursStartingAfresh(latestExecution)) {
-                homecoming.expect();
-                return true;
-            }
+            homecoming.expect();
+            return true;
         }
-        return homecoming.isUnderWay(now, nanoClock.getAsLong());
+        return homecoming.isUnderWay(now, nowNs);
+    }
+
+    private long uncommittedNs() {
+        return nanoClock.getAsLong() - runningSinceNs;
     }
 
     /** The hosts of a large cluster take seconds to say that they have heard a call. */
@@ -670,7 +686,7 @@ public final class Coordinator {
     }
 
     private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {
-        long ranMs = (nanoClock.getAsLong() - runningSinceNs) / 1_000_000;
+        long ranMs = shelf.workMs(now.execution(), uncommittedNs());
         churn.committed();
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
@@ -706,8 +722,8 @@ public final class Coordinator {
                 shard.checkpoint().stream()
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
-        if (latestExecution != null && outage.favoursStartingAfresh(latestExecution)) {
-            rollBack(now, away.shard(), away.incarnation(), false);
+        if (mayRollBack(now, away.shard(), away.incarnation()) && shelf.givesUpFetching(now, nanoClock.getAsLong())) {
+            goBack(now, true);
         }
     }
 
@@ -723,9 +739,38 @@ public final class Coordinator {
         outage.hear(lack, disks, runningSinceNs);
     }
 
-    private void rollBack(EpochContext now, int shard, int incarnation, boolean afresh) {
-        if (!pool.admitted().isEmpty() && now.execution().isCurrent(shard, incarnation)) {
-            mover.rollBack(now, afresh);
+    private void giveUpCheckpoint(EpochContext now, Report.CheckpointLost lost) {
+        if (mayRollBack(now, lost.shard(), lost.incarnation())) {
+            goBack(now, false);
         }
+    }
+
+    private void giveUpResult(EpochContext now, Report.ResultLost lost) {
+        if (mayRollBack(now, lost.shard(), lost.incarnation())) {
+            rollBack(now, true, RunCommand.Shelving.NONE);
+        }
+    }
+
+    private boolean mayRollBack(EpochContext now, int shard, int incarnation) {
+        return !proposer.isDeciding() && !pool.admitted().isEmpty() && now.execution().isCurrent(shard, incarnation);
+    }
+
+    private void goBack(EpochContext now, boolean mayReturn) {
+        rollBack(now, false, shelf.goBack(now, mayReturn, nanoClock.getAsLong()));
+    }
+
+    private void follow(EpochContext now, RunCommand.Shelving shelving) {
+        if (shelving.clears()) {
+            // That abandons the epoch, after which the disks are told to drop the layers.
+            proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of(), false, false, List.of(), shelving));
+        } else {
+            rollBack(now, false, shelving);
+        }
+    }
+
+    private void rollBack(EpochContext now, boolean afresh, RunCommand.Shelving shelving) {
+        runningSinceNs = nanoClock.getAsLong();
+        outage.end();
+        mover.rollBack(now, afresh, shelving);
     }
 }

@@ -117,6 +117,11 @@ final class ShardMover {
         }
     }
 
+    /** Says whether a live node has said that it has a shard's checkpoint in memory. */
+    boolean hasStandby(EpochContext now, int shard) {
+        return standbys.holderOf(shard, now.execution()).stream().anyMatch(pool::isLive);
+    }
+
     void setTurn(double turn) {
         this.turn = turn;
     }
@@ -147,7 +152,8 @@ final class ShardMover {
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.hosts())),
                 false,
-                Errors.orElse(TraceKeeper.WHAT, () -> trace.lossesBehind(moves, now), List::of)));
+                Errors.orElse(TraceKeeper.WHAT, () -> trace.lossesBehind(moves, now), List::of),
+                null));
     }
 
     /** Places every shard anew, among the nodes that are admitted now. */
@@ -167,10 +173,11 @@ final class ShardMover {
                         .toList());
     }
 
-    /** As {@link #deal}, and has the shards go back to the run's fallback or its beginning. */
-    void rollBack(EpochContext now, boolean afresh) {
+    /** As {@link #deal}, and has the shards go to a shelved commit, or back to the run's fallback or its beginning. */
+    void rollBack(EpochContext now, boolean afresh, RunCommand.Shelving shelving) {
+        handovers.abandon();
         List<RunCommand.Move> moves = movesOf(now.placement().deal(pool.admitted()), RunCommand.Cause.LOST_CHECKPOINT);
-        propose(new RunCommand.Reassign(now.execution().epoch(), moves, false, afresh));
+        propose(new RunCommand.Reassign(now.execution().epoch(), moves, false, afresh, List.of(), shelving));
     }
 
     /**

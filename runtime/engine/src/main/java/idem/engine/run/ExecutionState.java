@@ -4,7 +4,9 @@ import idem.engine.checkpoint.Layer;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
  * @param fallbacks at most two, of which the earlier is secured
  * @param mostOwners how many nodes it has run on at once
  * @param carriedFrom the earlier epoch whose checkpoints are still under way, or 0
+ * @param shelved commits that the run has left, and may go on from after all, such as one whose holders are away; the furthest first
  */
 public record ExecutionState(
         @Tag(1) int epoch,
@@ -36,11 +39,15 @@ public record ExecutionState(
         @Tag(8) List<ShardRecord> shards,
         @Tag(9) List<Fallback> fallbacks,
         @Tag(10) int mostOwners,
-        @Tag(11) int carriedFrom) {
+        @Tag(11) int carriedFrom,
+        @Tag(12) List<Fallback> shelved) {
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
 
     public static final long LEAST_SLACK_WORDS = 1 << 15;
+
+    /** That is enough for a commit, the fallback behind it, and what has been computed again. */
+    private static final int MOST_SHELVED = 3;
 
     static ExecutionState unplaced(int shards) {
         return new ExecutionState(
@@ -54,7 +61,8 @@ public record ExecutionState(
                 Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())),
                 List.of(),
                 0,
-                0);
+                0,
+                List.of());
     }
 
     /** Says whether a coordinator has ever placed the run. */
@@ -80,11 +88,11 @@ public record ExecutionState(
         return shard >= 0 && shard < shards.size() && shards.get(shard).owner().incarnation() == incarnation;
     }
 
-    /** Lists the layers of the committed checkpoints and of the fallbacks, all of which the disks must keep. */
+    /** Lists the layers of the committed checkpoints, the fallbacks and the shelved commits, all of which the disks must keep. */
     public Stream<Layer> layersInUse() {
         return Stream.concat(
                         shards.stream().map(ShardRecord::checkpoint),
-                        fallbacks.stream().flatMap(kept -> kept.checkpoints().stream()))
+                        Stream.concat(fallbacks.stream(), shelved.stream()).flatMap(kept -> kept.checkpoints().stream()))
                 .flatMap(List::stream);
     }
 
@@ -98,7 +106,9 @@ public record ExecutionState(
         if (command.epoch() != epoch || (rollback && command.moves().size() != shards.size())) {
             return this;
         }
-        return (rollback ? rolledBack(command.afresh()) : this)
+        RunCommand.Shelving shelving = Objects.requireNonNullElse(command.shelving(), RunCommand.Shelving.NONE);
+        ExecutionState before = shelving.clears() ? withShelved(List.of()) : this;
+        return (rollback ? before.rolledBack(command.afresh(), shelving) : before)
                 .nextEpoch(command.moves(), command.carriesOver() ? checkpointEpoch() : 0);
     }
 
@@ -121,15 +131,15 @@ public record ExecutionState(
                         next,
                         fallbacks,
                         mostOwners,
-                        0)
+                        0,
+                        shelved)
                 .nextEpoch(List.of(), 0);
     }
 
     ExecutionState beginFallback() {
-        var latest = new Fallback(committed, ranMs, checkpoints(), false);
         return with(
                 shards,
-                Stream.concat(fallbacks.stream().filter(Fallback::secured), Stream.of(latest))
+                Stream.concat(fallbacks.stream().filter(Fallback::secured), Stream.of(latestCommit()))
                         .toList());
     }
 
@@ -151,11 +161,11 @@ public record ExecutionState(
 
     /** Goes back to the beginning, in so many unplaced shards. The epochs count on, which fences off all that came before. */
     ExecutionState restarted(int count) {
-        return rolledBack(true).with(unplaced(count).shards, List.of()).nextEpoch(List.of(), 0);
+        return rolledBack(true, RunCommand.Shelving.NONE).with(unplaced(count).shards, List.of()).nextEpoch(List.of(), 0);
     }
 
     ExecutionState withoutShards() {
-        return with(List.of(), List.of());
+        return with(List.of(), List.of()).withShelved(List.of());
     }
 
     private ExecutionState nextEpoch(List<RunCommand.Move> moves, int nextCarriedFrom) {
@@ -182,12 +192,20 @@ public record ExecutionState(
                 next,
                 fallbacks,
                 Math.max(mostOwners, owners),
-                nextCarriedFrom);
+                nextCarriedFrom,
+                shelved);
     }
 
-    /** Going back to a fallback counts as committing it now, which rules out every interim checkpoint from before. */
-    private ExecutionState rolledBack(boolean afresh) {
-        Fallback target = afresh ? null : nextFallback().orElse(null);
+    /** Going to another commit counts as committing it now, which rules out every interim checkpoint from before. */
+    private ExecutionState rolledBack(boolean afresh, RunCommand.Shelving shelving) {
+        Fallback target = afresh
+                ? null
+                : shelved.stream()
+                        .filter(kept -> kept.committed() == shelving.resumes())
+                        .findAny()
+                        .or(this::nextFallback)
+                        .orElse(null);
+        List<Fallback> nextShelved = afresh ? List.of() : shelvedAfter(shelving);
         return target == null
                 ? new ExecutionState(
                         epoch,
@@ -200,7 +218,8 @@ public record ExecutionState(
                         shardsWith(_ -> List.of()),
                         List.of(),
                         mostOwners,
-                        0)
+                        0,
+                        nextShelved)
                 : new ExecutionState(
                         epoch,
                         epoch,
@@ -210,9 +229,23 @@ public record ExecutionState(
                         rollbacks,
                         target.ranMs(),
                         shardsWith(target.checkpoints()::get),
-                        otherFallbacks(),
+                        target.ranMs() > ranMs ? fallbacks : otherFallbacks(),
                         mostOwners,
-                        0);
+                        0,
+                        nextShelved);
+    }
+
+    private List<Fallback> shelvedAfter(RunCommand.Shelving shelving) {
+        boolean adds = shelving.adds() && latestCommit().blobs().findAny().isPresent();
+        return Stream.concat(shelved.stream(), adds ? Stream.of(latestCommit()) : Stream.empty())
+                .filter(kept -> kept.committed() != shelving.resumes())
+                .sorted(Comparator.comparingLong(Fallback::ranMs).reversed())
+                .limit(MOST_SHELVED)
+                .toList();
+    }
+
+    private Fallback latestCommit() {
+        return new Fallback(committed, ranMs, checkpoints(), false);
     }
 
     /** Leaves out one that is the same as the committed checkpoints, and so would be lost with them. */
@@ -233,6 +266,14 @@ public record ExecutionState(
     }
 
     private ExecutionState with(List<ShardRecord> nextShards, List<Fallback> nextFallbacks) {
+        return with(nextShards, nextFallbacks, shelved);
+    }
+
+    private ExecutionState withShelved(List<Fallback> nextShelved) {
+        return with(shards, fallbacks, nextShelved);
+    }
+
+    private ExecutionState with(List<ShardRecord> nextShards, List<Fallback> nextFallbacks, List<Fallback> nextShelved) {
         return new ExecutionState(
                 epoch,
                 committed,
@@ -244,6 +285,7 @@ public record ExecutionState(
                 nextShards,
                 nextFallbacks,
                 mostOwners,
-                carriedFrom);
+                carriedFrom,
+                nextShelved);
     }
 }

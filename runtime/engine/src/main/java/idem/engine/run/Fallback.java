@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * The checkpoints of an earlier commit, which the whole run goes back to if a later one is lost. They are copied to the servers in
- * the background, so that no commit waits for those few machines.
+ * the background, so that no commit waits for those few machines. A {@linkplain ExecutionState#shelved shelved} commit has this form too, but is not copied.
  *
  * @param committed the epoch of that commit
  * @param ranMs see {@link ExecutionState#ranMs}

@@ -28,6 +28,7 @@ public sealed interface RunCommand {
      * @param carriesOver whether the other shards go on with the checkpoints that they are taking, instead of abandoning them
      * @param afresh whether a rollback passes over the fallbacks, as it must if they too may name what was lost
      * @param losses for the trace
+     * @param shelving what becomes of the {@linkplain ExecutionState#shelved shelved} commits, or null if they stay as they are
      */
     @Tag(6)
     record Reassign(
@@ -35,10 +36,11 @@ public sealed interface RunCommand {
             @Tag(2) List<Move> moves,
             @Tag(3) boolean carriesOver,
             @Tag(4) boolean afresh,
-            @Tag(5) List<RunTrace.Loss> losses)
+            @Tag(5) List<RunTrace.Loss> losses,
+            @Tag(6) @Nullable Shelving shelving)
             implements RunCommand {
         public Reassign(int epoch, List<Move> moves, boolean carriesOver, boolean afresh) {
-            this(epoch, moves, carriesOver, afresh, List.of());
+            this(epoch, moves, carriesOver, afresh, List.of(), null);
         }
 
         public Reassign(int epoch, List<Move> moves) {
@@ -144,6 +146,18 @@ public sealed interface RunCommand {
         }
     }
 
+    /**
+     * Changes the shelved commits.
+     *
+     * @param adds whether a rollback shelves the commit that it leaves
+     * @param resumes the epoch of the shelved commit that a rollback goes to, or 0 if it goes to the fallback or the beginning
+     * @param clears whether those that were shelved earlier are given up
+     */
+    record Shelving(@Tag(1) boolean adds, @Tag(2) int resumes, @Tag(3) boolean clears) {
+        public static final Shelving NONE = new Shelving(false, 0, false);
+        public static final Shelving CLEAR = new Shelving(false, 0, true);
+    }
+
     record Move(@Tag(1) int shard, @Tag(2) int node, @Tag(3) Cause cause) {}
 
     /** Why a shard gets a new owner, from the mildest to the gravest. */
@@ -156,7 +170,7 @@ public sealed interface RunCommand {
         PLACEMENT,
         @Tag(2)
         LOST_NODE,
-        /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard goes back to a {@link Fallback}, or to the beginning. */
+        /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard goes to another commit, or back to the beginning. So they do when a shelved one can be had again. */
         @Tag(3)
         LOST_CHECKPOINT
     }

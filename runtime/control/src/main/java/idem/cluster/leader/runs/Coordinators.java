@@ -2,6 +2,7 @@ package idem.cluster.leader.runs;
 
 import idem.cluster.leader.Term;
 import idem.cluster.leader.copies.RejectedBlobs;
+import idem.cluster.leader.copies.LayerLocations;
 import idem.cluster.leader.copies.ReplicationCheck;
 import idem.cluster.leader.nodes.Readiness;
 import idem.cluster.leader.nodes.SparedVoters;
@@ -109,6 +110,7 @@ public final class Coordinators {
 
     private final Term term;
     private final ReplicationCheck replicationCheck;
+    private final LayerLocations layers;
     private final RunQueue queue;
     private final RunPorts ports;
     private final Loop loop;
@@ -136,9 +138,10 @@ public final class Coordinators {
     private long updatedAtMs;
     private volatile boolean closed;
 
-    public Coordinators(Term term, ReplicationCheck replicationCheck, RunQueue queue, RunPorts ports, Loop loop) {
+    public Coordinators(Term term, ReplicationCheck replicationCheck, LayerLocations layers, RunQueue queue, RunPorts ports, Loop loop) {
         this.queue = queue;
         this.replicationCheck = replicationCheck;
+        this.layers = layers;
         this.loop = loop;
         this.term = term;
         this.ports = ports;
@@ -426,10 +429,9 @@ public final class Coordinators {
                         + (blockedReason.disks().isEmpty() ? "" : nodes)
                         + ", and will fail if no copy is left; " + advice;
             case CHECKPOINT ->
-                "it waits for a checkpoint on nodes that are out of reach"
+                "it lacks a checkpoint on nodes that are out of reach"
                         + (blockedReason.disks().isEmpty() ? "" : nodes)
-                        + ", and will go back to an earlier one, or to its beginning, if that should be quicker; "
-                        + advice;
+                        + ", and computes it again unless they return first; start them to save that time";
             case ROOM ->
                 blockedReason.disks().stream()
                                 .allMatch(disk -> roster.disk(disk).isEmpty())
@@ -511,6 +513,7 @@ public final class Coordinators {
                             command -> propose(run, command, confirmation),
                             loop::nanoTime);
                     coordinator.setTurn(turns.of(run));
+                    coordinator.setRepairedCopies(layers::repairedCopiesOf);
                     coordinator.chargeTo(loop::charge);
                     if (confirmation != null || record.isTwin()) {
                         coordinator.setMayFinish(false);
