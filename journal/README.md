@@ -128,6 +128,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [draining](draining.md): when a node can safely be stopped.
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
 - [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
+- [tainted-results](tainted-results.md): why the gate withholds only what a replay has influenced, why that is safe, and the finer gates that were not built.
+- [shelving-a-commit](shelving-a-commit.md): why a run computes a checkpoint again at once, and keeps the old one to return to.
 - [outages](outages.md): why three voters stay three, how a majority goes on without a dead voter, and when slow voters are replaced.
 - [indexes-exchange-news](indexes-exchange-news.md): how indexes, entries, outlines and joins stopped growing with the runs that are kept.
 - [restores-and-fences](restores-and-fences.md): why a recovery must fence the old group, suspends deletions, and takes holds and cancels from the witness.

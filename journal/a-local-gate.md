@@ -1,6 +1,6 @@
 # A gate that waits only for witnesses
 
-**[One round](#one-round) is built. [Asking only witnesses](#who-is-asked) is still a design.** [The plan](night-and-sharing.md) has its steps. The tables were measured on throwaway patches of `505b6631`, in the simulator of whole nodes. **The arguments for safety are reasoning.**
+**[One round](#one-round) is built. [Asking only witnesses](#who-is-asked) is still a design,** and [taints](tainted-results.md) have since taken its place. [The plan](night-and-sharing.md) has its steps. The tables were measured on throwaway patches of `505b6631`, in the simulator of whole nodes. **The arguments for safety are reasoning.**
 
 **Problem.** After any change of owners, `ReplayGate` saved nothing until two rounds of reports from every owner agreed. On 499 machines that took up to 12 s.
 

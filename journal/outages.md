@@ -56,6 +56,8 @@ On six real nodes, a leader that was stopped for 45 ms in every 50 handed over 0
 In an earlier trial, on cores that two test suites also used, the rating gave no verdict in 100 s, so nothing was replaced.
 
 ## The wait for a checkpoint
+[A shelved commit](shelving-a-commit.md) has since replaced this wait.
+
 Waiting for as long as the work took costs at most twice the best choice. The floor of 15 s is for a cut or a pause of seconds, and because only committed work is counted.
 The simulator excused a fresh start only after 85 s. It now follows the same rule, less 5 s.
 

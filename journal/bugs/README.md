@@ -454,6 +454,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-loses-childs-credit](replay-loses-childs-credit.md): A replayed parent had no credit for its child.
 - [replay-misleads-other-shards](replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
+- [replays-wait-for-the-slowest](replays-wait-for-the-slowest.md): A recovered shard's results wait for the slowest replay.
+- [run-waits-for-a-lost-checkpoint](run-waits-for-a-lost-checkpoint.md): A run waited for a checkpoint that it could compute again.
 - [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [replicas-restart-in-an-election](replicas-restart-in-an-election.md): Replicas started again in the middle of an election.

@@ -1,6 +1,6 @@
 # One object in a long call stopped all of a run's saves after any kill
 
-**Found by** a tester of the engine. It came with [the gate on results](replay-misleads-other-shards.md), and is fixed in part.
+**Found by** a tester of the engine. It came with [the gate on results](replay-misleads-other-shards.md), and was fixed in three steps. The last is [at the end](#taints), and what is left has [its own page](replays-wait-for-the-slowest.md).
 
 **How it showed.** One object published all the time, and another, which exchanged nothing with it, was in a `LongStream.reduce` of hours. After a node with only idle
 objects was killed, no result was saved any more, and `status` spoke only of checkpoints.
@@ -34,3 +34,7 @@ Since no epoch commits during the call, a run would still stop once its logs wer
 The third is the open part. `aCallerThatWasReplacedAndHadCaughtUpBeforeTheCallHoldsUpNoResult` fails without the second fix. In `BystanderTest` the replay differs, and nothing of it is saved, wherever the trace of the first execution is. Two of its cases fail if the host answers for every shard in a long call.
 
 **Cost.** A lookup in a set for each batch and parcel, which was not measured. No packet, format or reading of the clock changed, but for earlier reports from a host with such a shard.
+
+## Taints
+The gate now [withholds only the results that a replay has influenced](../tainted-results.md). The open test, `theyAreSavedOnceItsCallerHasSentTheSameAgain`, passes with its assertion unchanged.
+Two tests had asserted the opposite of the same schedule. They, and those of the host's answer, now restart the ticker as well, so its results still show whether the gate has opened.

@@ -49,7 +49,8 @@ record LocalRecovery(Cluster cluster) implements Checker {
                         || before.shards().stream()
                                 .flatMap(shard -> shard.checkpoint().stream())
                                 .filter(layer -> !layer.isInitial())
-                                .anyMatch(layer -> layer.blob().holders().stream().allMatch(disk -> wasAway(disk, sinceNs))));
+                                .anyMatch(layer ->
+                                        layer.blob().holders().stream().allMatch(disk -> wasAway(disk, sinceNs))));
     }
 
     private boolean wasAway(int disk, long sinceNs) {

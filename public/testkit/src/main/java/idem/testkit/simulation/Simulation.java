@@ -228,8 +228,8 @@ public final class Simulation {
                     reassign.shelving() != null && reassign.shelving().resumes() != 0
                             ? "returns to a shelved commit"
                             : before.nextFallback().isPresent() && !reassign.afresh()
-                            ? "returns to a fallback"
-                            : "recoveries from a lost checkpoint";
+                                    ? "returns to a fallback"
+                                    : "recoveries from a lost checkpoint";
             };
         }
         boolean stalled =

@@ -29,7 +29,15 @@ class ForgottenRunTest {
                             scene.world.leader().address,
                             Service.COORDINATOR,
                             new Label(RunTag.of(1, "a forgotten run", 0), 5, 0),
-                            new Report.Published(0, incarnation, incarnation, 0, foreign, List.of(), Map.of(), WithheldResults.NONE)
+                            new Report.Published(
+                                            0,
+                                            incarnation,
+                                            incarnation,
+                                            0,
+                                            foreign,
+                                            List.of(),
+                                            Map.of(),
+                                            WithheldResults.NONE)
                                     .toPacket());
         }
         scene.finish();

@@ -56,7 +56,7 @@ class LongCallTest {
     }
 
     @Test
-    @OpenBug(name = "long-call-holds-up-a-replays-results", symptom = SAVED)
+    @OpenBug(name = "replays-wait-for-the-slowest", symptom = SAVED)
     void thoseOfAReplayAreSavedOnceItsCallerHasSentTheSameAgain() {
         killDuringTheCall("caller");
 

@@ -125,8 +125,7 @@ public class TaintTest {
     }
 
     private static boolean isPrefetch(byte[] packet) {
-        return Direction.CODEC.decode(PacketKind.body(packet))
-                instanceof Direction.Prefetch;
+        return Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Prefetch;
     }
 
     private static void replaySource(Script script) {
@@ -166,12 +165,14 @@ public class TaintTest {
             boolean passesFuture = way == Way.AS_A_VALUE || way == Way.AS_A_LARGE_VALUE;
             Publisher read = wiring.publisher("read-early");
             Floods.Source reader = wiring.create("reader", Floods.Source.class, () -> read.publish("read-early", ""));
-            Source source =
-                    wiring.create("source", Source.class, new Fickle(reader, way == Way.AS_A_LARGE_VALUE ? 100_000 : 1));
+            Source source = wiring.create(
+                    "source", Source.class, new Fickle(reader, way == Way.AS_A_LARGE_VALUE ? 100_000 : 1));
             source.start();
             Publisher told = wiring.publisher("told");
             Teller teller = wiring.create(
-                    "teller", Teller.class, number -> told.publish("told", number.get()[0] + " " + spin(2 * TURNS_PER_SECOND)));
+                    "teller",
+                    Teller.class,
+                    number -> told.publish("told", number.get()[0] + " " + spin(2 * TURNS_PER_SECOND)));
             wiring.create("gossip", Floods.Source.class, () -> {
                         Future<long[]> number = source.number();
                         teller.tell(passesFuture ? number : Future.of(new long[] {number.get()[0]}));

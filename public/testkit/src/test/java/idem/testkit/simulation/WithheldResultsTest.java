@@ -8,6 +8,7 @@ import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.RunCommand;
 import idem.engine.trace.Setback;
@@ -90,6 +91,8 @@ class WithheldResultsTest {
         var ticking = new Script(Workload.sized(Ticker.class), 5, 3);
         ticking.runUntilSaved(1);
         for (int kill = 0; kill < 6; kill++) {
+            // Its results then wait for the talker's replay too.
+            ticking.move("ticker", ticking.machineOf("ticker").node, RunCommand.Cause.PLACEMENT);
             int before = ticking.state().results().size();
             killTheTalker(ticking);
             assertThat(ticking.state().results().size()).isGreaterThan(before);
@@ -99,12 +102,18 @@ class WithheldResultsTest {
 
     @Test
     void aReplayThatIsLongerThanTheTimeBetweenKillsStillCatchesUp() {
-        assertThat(savesUnderSteadyKills(true)).isTrue();
+        assertThat(savesUnderSteadyKills(true, true)).isTrue();
     }
 
     @Test
     void othersResultsAreSavedThoughNoEpochFitsBetweenTwoKills() {
-        assertThat(savesUnderSteadyKills(false)).as("the ticker's results").isTrue();
+        assertThat(savesUnderSteadyKills(false, false)).as("the ticker's results").isTrue();
+    }
+
+    @Test
+    @OpenBug(name = "replays-wait-for-the-slowest", symptom = "the ticker's results")
+    void soAreThoseOfAShardThatWasRecoveredOnceMeanwhile() {
+        assertThat(savesUnderSteadyKills(false, true)).as("the ticker's results").isTrue();
     }
 
     @Test
@@ -128,13 +137,16 @@ class WithheldResultsTest {
     }
 
     /** The talker has over ten seconds to replay when the kills begin. */
-    private static boolean savesUnderSteadyKills(boolean epochsFit) {
+    private static boolean savesUnderSteadyKills(boolean epochsFit, boolean tickerReplays) {
         var ticking = new Script(Workload.sized(Ticker.class), 7, 3).withoutCheckpoints();
         ticking.runUntil(() -> ticking.cluster.timeline.nowNs() > 15 * SECOND);
         if (epochsFit) {
             ticking.cluster.lost = _ -> false;
         }
         killTheTalker(ticking);
+        if (tickerReplays) {
+            ticking.move("ticker", ticking.machineOf("ticker").node, RunCommand.Cause.PLACEMENT);
+        }
         int before = ticking.state().results().size();
         for (int kill = 0; kill < 20 && ticking.state().results().size() == before; kill++) {
             killTheTalker(ticking);

@@ -476,9 +476,10 @@ public final class Coordinator {
             return;
         }
         Optional<String> alarm = alarm();
-        Optional<RunCommand.Shelving> shelving = lacksOwners || !now.isPlaced() || now.execution().ended()
-                ? Optional.empty()
-                : shelf.review(now, results.saved().size(), uncommittedNs(), nanoClock.getAsLong());
+        Optional<RunCommand.Shelving> shelving =
+                lacksOwners || !now.isPlaced() || now.execution().ended()
+                        ? Optional.empty()
+                        : shelf.review(now, results.saved().size(), uncommittedNs(), nanoClock.getAsLong());
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
@@ -537,7 +538,8 @@ public final class Coordinator {
     /** A recovery that can't fetch a checkpoint gains nothing, and fences off owners that could go on without a replay when they are back. */
     private boolean awaitsReturns(EpochContext now, List<Integer> holders) {
         long nowNs = nanoClock.getAsLong();
-        if (!holders.isEmpty() && homecoming.isWorthWaiting(uncommittedNs(), now.execution().ranMs() * 1_000_000, nowNs)) {
+        if (!holders.isEmpty()
+                && homecoming.isWorthWaiting(uncommittedNs(), now.execution().ranMs() * 1_000_000, nowNs)) {
             await(BlockedReason.Lack.CHECKPOINT, holders);
             homecoming.expect();
             return true;
@@ -752,7 +754,9 @@ public final class Coordinator {
     }
 
     private boolean mayRollBack(EpochContext now, int shard, int incarnation) {
-        return !proposer.isDeciding() && !pool.admitted().isEmpty() && now.execution().isCurrent(shard, incarnation);
+        return !proposer.isDeciding()
+                && !pool.admitted().isEmpty()
+                && now.execution().isCurrent(shard, incarnation);
     }
 
     private void goBack(EpochContext now, boolean mayReturn) {
@@ -762,7 +766,8 @@ public final class Coordinator {
     private void follow(EpochContext now, RunCommand.Shelving shelving) {
         if (shelving.clears()) {
             // That abandons the epoch, after which the disks are told to drop the layers.
-            proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of(), false, false, List.of(), shelving));
+            proposer.decide(
+                    new RunCommand.Reassign(now.epoch().number(), List.of(), false, false, List.of(), shelving));
         } else {
             rollBack(now, false, shelving);
         }

@@ -109,7 +109,9 @@ final class Homecoming {
     List<Integer> holdersAwaited(EpochContext now, Stream<List<Layer>> checkpoints) {
         Set<Integer> present = new HashSet<>(NodePool.disksOf(pool.hosts()));
         if (isRestarting(now)) {
-            pool.live().stream().filter(member -> !isBack(member, now)).forEach(member -> present.remove(member.disk()));
+            pool.live().stream()
+                    .filter(member -> !isBack(member, now))
+                    .forEach(member -> present.remove(member.disk()));
         }
         return checkpoints
                 .flatMap(List::stream)

@@ -117,7 +117,9 @@ final class ReplayGate {
     void hearAllSaved(Report.Published published, int savedResults) {
         Owner owner = published.shard() < owners.size() ? owners.get(published.shard()) : Owner.NOBODY;
         if (!open && owner.incarnation() == published.incarnation()) {
-            count(published.shard(), published.savedBefore() + published.results().size());
+            count(
+                    published.shard(),
+                    published.savedBefore() + published.results().size());
             openIfAgreed(owner.node(), savedResults);
         }
     }
@@ -206,7 +208,8 @@ final class ReplayGate {
         if (published.behind().count() > 0 || !fresh.isEmpty()) {
             waiting.put(published.shard(), owner);
         }
-        var answer = new Direction.Withheld(published.shard(), published.incarnation(), fresh, same, saved.size() - passed);
+        var answer =
+                new Direction.Withheld(published.shard(), published.incarnation(), fresh, same, saved.size() - passed);
         network.toHost(owner.node(), answer.toPacket());
     }
 

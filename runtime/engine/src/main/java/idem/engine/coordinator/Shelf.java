@@ -49,7 +49,8 @@ final class Shelf {
 
     /** Converts time on the nodes that are left to time on all, so that the run's progress can be compared with a shelved commit's. */
     long workMs(ExecutionState execution, long elapsedNs) {
-        double share = execution.shelved().isEmpty() ? 1 : (double) coresOf(pool.live()) / Math.max(1, coresOf(pool.all()));
+        double share =
+                execution.shelved().isEmpty() ? 1 : (double) coresOf(pool.live()) / Math.max(1, coresOf(pool.all()));
         return (long) (share * (double) elapsedNs / 1e6);
     }
 
@@ -71,7 +72,9 @@ final class Shelf {
         turn(nowNs);
         long fallbackMs = now.execution().nextFallback().map(Fallback::ranMs).orElse(0L);
         return new RunCommand.Shelving(
-                mayReturn, furthestBeyond(now, fallbackMs).map(Fallback::committed).orElse(0), false);
+                mayReturn,
+                furthestBeyond(now, fallbackMs).map(Fallback::committed).orElse(0),
+                false);
     }
 
     /** Says to go on from a shelved commit that is ahead and can be had, or to give them all up once the run has passed them. */
@@ -114,7 +117,9 @@ final class Shelf {
     private Optional<Fallback> furthestBeyond(EpochContext now, long ranMs) {
         return now.execution().shelved().stream()
                 .filter(commit -> commit.ranMs() > ranMs
-                        && homecoming.holdersAwaited(now, commit.checkpoints().stream()).isEmpty())
+                        && homecoming
+                                .holdersAwaited(now, commit.checkpoints().stream())
+                                .isEmpty())
                 .findFirst();
     }
 

@@ -42,8 +42,10 @@ final class Standbys {
         for (StandbyState.Id offer : report.held()) {
             Standby known = byShard.get(offer.shard());
             if (isCurrent(offer, execution)
-                    && (known == null || !isCurrent(known.offer, execution) || known.offer.number() < offer.number()
-                || (known.node == node && known.offer.equals(offer)))) {
+                    && (known == null
+                            || !isCurrent(known.offer, execution)
+                            || known.offer.number() < offer.number()
+                            || (known.node == node && known.offer.equals(offer)))) {
                 byShard.put(offer.shard(), new Standby(node, offer, true));
             }
         }

@@ -76,7 +76,12 @@ public final class Subscriptions implements FutureTable.Listener {
     private long keptBytesAtCheckpoint;
 
     public Subscriptions(
-            ValueBatch.Origin origin, Taint taint, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
+            ValueBatch.Origin origin,
+            Taint taint,
+            Relay relay,
+            Tracer tracer,
+            LongSupplier nanoClock,
+            BooleanSupplier dismissed) {
         this.origin = origin;
         shard = origin.shard();
         this.taint = taint;
@@ -345,7 +350,8 @@ public final class Subscriptions implements FutureTable.Listener {
         cells.stream()
                 .filter(cell -> cell.large)
                 .distinct()
-                .forEach(cell -> relay.spread(ValueBatch.ofLarge(origin, taint.epoch(), cell, checkpointed, chain), nodes));
+                .forEach(cell ->
+                        relay.spread(ValueBatch.ofLarge(origin, taint.epoch(), cell, checkpointed, chain), nodes));
     }
 
     private SubscriberTree audienceOf(Cell cell) {

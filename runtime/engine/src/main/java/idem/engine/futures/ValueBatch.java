@@ -22,7 +22,13 @@ import java.util.List;
  * @param chain what the values waited for, as the trace has it; empty if they were ready before they were wanted
  */
 public record ValueBatch(
-        Origin origin, int taint, List<FutureName> names, int goodUntil, int[] contents, int[] largeValue, byte[] chain) {
+        Origin origin,
+        int taint,
+        List<FutureName> names,
+        int goodUntil,
+        int[] contents,
+        int[] largeValue,
+        byte[] chain) {
     static final int[] NO_LARGE_VALUE = {};
     static final int FOR_EVER = Integer.MAX_VALUE;
 
@@ -50,7 +56,13 @@ public record ValueBatch(
     }
 
     private static ValueBatch of(
-            Origin origin, int taint, List<Cell> cells, CellWriter writer, int checkpointed, int[] largeValue, byte[] chain) {
+            Origin origin,
+            int taint,
+            List<Cell> cells,
+            CellWriter writer,
+            int checkpointed,
+            int[] largeValue,
+            byte[] chain) {
         cells.forEach(writer::addWanted);
         var contents = new WordBuffer();
         boolean whole = writer.writeTo(contents).isEmpty();

@@ -92,7 +92,8 @@ public record ExecutionState(
     public Stream<Layer> layersInUse() {
         return Stream.concat(
                         shards.stream().map(ShardRecord::checkpoint),
-                        Stream.concat(fallbacks.stream(), shelved.stream()).flatMap(kept -> kept.checkpoints().stream()))
+                        Stream.concat(fallbacks.stream(), shelved.stream())
+                                .flatMap(kept -> kept.checkpoints().stream()))
                 .flatMap(List::stream);
     }
 
@@ -161,7 +162,9 @@ public record ExecutionState(
 
     /** Goes back to the beginning, in so many unplaced shards. The epochs count on, which fences off all that came before. */
     ExecutionState restarted(int count) {
-        return rolledBack(true, RunCommand.Shelving.NONE).with(unplaced(count).shards, List.of()).nextEpoch(List.of(), 0);
+        return rolledBack(true, RunCommand.Shelving.NONE)
+                .with(unplaced(count).shards, List.of())
+                .nextEpoch(List.of(), 0);
     }
 
     ExecutionState withoutShards() {
@@ -273,7 +276,8 @@ public record ExecutionState(
         return with(shards, fallbacks, nextShelved);
     }
 
-    private ExecutionState with(List<ShardRecord> nextShards, List<Fallback> nextFallbacks, List<Fallback> nextShelved) {
+    private ExecutionState with(
+            List<ShardRecord> nextShards, List<Fallback> nextFallbacks, List<Fallback> nextShelved) {
         return new ExecutionState(
                 epoch,
                 committed,

@@ -153,7 +153,10 @@ public sealed interface RunCommand {
      * @param resumes the epoch of the shelved commit that a rollback goes to, or 0 if it goes to the fallback or the beginning
      * @param clears whether those that were shelved earlier are given up
      */
-    record Shelving(@Tag(1) boolean adds, @Tag(2) int resumes, @Tag(3) boolean clears) {
+    record Shelving(
+            @Tag(1) boolean adds,
+            @Tag(2) int resumes,
+            @Tag(3) boolean clears) {
         public static final Shelving NONE = new Shelving(false, 0, false);
         public static final Shelving CLEAR = new Shelving(false, 0, true);
     }

@@ -362,7 +362,9 @@ final class Results implements Services.ResultSink {
     /** Reports only those with the first one's taint, so that none waits for a replay that has influenced only later ones. */
     private void report(List<UnsavedResult> candidates, long nowNs) {
         int firstTaint = (candidates.isEmpty() ? withheld.getFirst() : candidates.getFirst()).taint;
-        List<UnsavedResult> results = candidates.stream().takeWhile(result -> result.taint == firstTaint).toList();
+        List<UnsavedResult> results = candidates.stream()
+                .takeWhile(result -> result.taint == firstTaint)
+                .toList();
         List<SavedResult> stored = results.stream()
                 .map(result -> result.content.savedAs(result.name))
                 .toList();
@@ -386,7 +388,8 @@ final class Results implements Services.ResultSink {
                                     ? result.ordinal
                                     : result.ordinal.withoutPatterns()));
         }
-        var report = new Report.Published(shard, incarnation, firstTaint, savedCount, stored, traces, ordinals, withholding);
+        var report =
+                new Report.Published(shard, incarnation, firstTaint, savedCount, stored, traces, ordinals, withholding);
         world.network().toCoordinator(report.toPacket());
     }
 

@@ -230,7 +230,8 @@ class SavingTest {
     private void publish(int shard, int incarnation, List<SavedResult> results) {
         coordinator.receive(
                 0,
-                new Report.Published(shard, incarnation, incarnation, 0, results, List.of(), Map.of(), WithheldResults.NONE)
+                new Report.Published(
+                                shard, incarnation, incarnation, 0, results, List.of(), Map.of(), WithheldResults.NONE)
                         .toPacket());
         update();
     }

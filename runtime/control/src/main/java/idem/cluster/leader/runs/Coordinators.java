@@ -1,8 +1,8 @@
 package idem.cluster.leader.runs;
 
 import idem.cluster.leader.Term;
-import idem.cluster.leader.copies.RejectedBlobs;
 import idem.cluster.leader.copies.LayerLocations;
+import idem.cluster.leader.copies.RejectedBlobs;
 import idem.cluster.leader.copies.ReplicationCheck;
 import idem.cluster.leader.nodes.Readiness;
 import idem.cluster.leader.nodes.SparedVoters;
@@ -138,7 +138,13 @@ public final class Coordinators {
     private long updatedAtMs;
     private volatile boolean closed;
 
-    public Coordinators(Term term, ReplicationCheck replicationCheck, LayerLocations layers, RunQueue queue, RunPorts ports, Loop loop) {
+    public Coordinators(
+            Term term,
+            ReplicationCheck replicationCheck,
+            LayerLocations layers,
+            RunQueue queue,
+            RunPorts ports,
+            Loop loop) {
         this.queue = queue;
         this.replicationCheck = replicationCheck;
         this.layers = layers;

@@ -89,7 +89,8 @@ class ReportQueueTest {
     }
 
     private static Report.Published offer(int shard, int incarnation) {
-        return new Report.Published(shard, incarnation, incarnation, 0, List.of(), List.of(), Map.of(), WithheldResults.NONE);
+        return new Report.Published(
+                shard, incarnation, incarnation, 0, List.of(), List.of(), Map.of(), WithheldResults.NONE);
     }
 
     private static byte[] statusIn(int epoch) {
