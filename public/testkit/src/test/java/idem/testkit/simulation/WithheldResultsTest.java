@@ -107,13 +107,17 @@ class WithheldResultsTest {
 
     @Test
     void othersResultsAreSavedThoughNoEpochFitsBetweenTwoKills() {
-        assertThat(savesUnderSteadyKills(false, false)).as("the ticker's results").isTrue();
+        assertThat(savesUnderSteadyKills(false, false))
+                .as("the ticker's results")
+                .isTrue();
     }
 
     @Test
     @OpenBug(name = "replays-wait-for-the-slowest", symptom = "the ticker's results")
     void soAreThoseOfAShardThatWasRecoveredOnceMeanwhile() {
-        assertThat(savesUnderSteadyKills(false, true)).as("the ticker's results").isTrue();
+        assertThat(savesUnderSteadyKills(false, true))
+                .as("the ticker's results")
+                .isTrue();
     }
 
     @Test
