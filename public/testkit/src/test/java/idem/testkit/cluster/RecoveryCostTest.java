@@ -40,7 +40,7 @@ class RecoveryCostTest {
     }
 
     @Test
-    void aRunGoesOnSoonAfterACutThatTookAShardWithAllItsHolders() {
+    void aYoungRunGoesOnDuringAndAfterACutThatTookAShardWithAllItsHolders() {
         var scene = new Scene(Periods.on(16, 3000), 64, SEED);
         scene.await("a commit", 60, () -> run(scene).committedEpoch() > 0);
         List<Server> victims = run(scene).execution().shards().stream()
@@ -51,10 +51,11 @@ class RecoveryCostTest {
 
         scene.world.partition(victims, seconds(8));
         scene.pass(4);
-        int saved = run(scene).results().size();
+        int before = run(scene).results().size();
         scene.pass(4);
+        int saved = run(scene).results().size();
 
-        assertThat(run(scene).results()).hasSize(saved);
+        assertThat(saved).as("the results by the end of the cut").isGreaterThan(before);
         double tookS =
                 scene.await("the next result", 3, () -> run(scene).results().size() > saved);
         System.out.printf(Locale.ROOT, "the next result came %.2f s after the cut%n", tookS);
