@@ -20,8 +20,9 @@ Nothing else is left of the execution that was under way. Interim checkpoints ar
 ## The choices
 - **The short wait.** Going back loses the work since the last commit, and restarts every shard twice if the holders return. So a run first waits that long, and 10 s at most.
   We first allowed 3 s for the restarts at every size. `ClusterScaleTest` then went back and forth in a cut of 8 s, which the main job's standard faults have. On 499 machines one restart of all shards has taken 6 s, so a large cluster allows 12.
-- **Who knows that a layer is out of reach.** The leader, from the live nodes and from the copies that repair has made, which the coordinator did not know of before. A shard whose standby has reported its checkpoint in memory needs no holder.
-  A host's report after 15 s stays, for holders that are live and don't answer.
+- **Who knows that a layer is out of reach.** The leader, from the live nodes and from the copies that repair has made, which the coordinator did not know of before. The shard's new owner must also have fetched nothing for a second.
+  We first went back on the leader's knowledge alone, and `ShelterTest` failed: its nodes are only suspected, and their disks still answer. Asking the new owner also covers standbys, which had needed a rule of their own.
+  Holders that are live and don't answer are still given 15 s.
 - **Which commit is further.** By `ranMs`, with the time on a smaller cluster scaled by its share of the cores. A warm replay may be quicker than the first pass, so a new saved result also counts as having passed the shelved commit.
 - **Holders that come and go.** A return shelves what has been computed meanwhile. Otherwise holders that were back for a moment at a time would keep the run at its beginning.
 - **Full disks.** The shelved layers could leave no room for the next commit. So they are given up by the time that has been worked, whether or not anything commits.

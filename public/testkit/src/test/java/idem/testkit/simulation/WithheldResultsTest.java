@@ -91,8 +91,6 @@ class WithheldResultsTest {
         var ticking = new Script(Workload.sized(Ticker.class), 5, 3);
         ticking.runUntilSaved(1);
         for (int kill = 0; kill < 6; kill++) {
-            // Its results then wait for the talker's replay too.
-            ticking.move("ticker", ticking.machineOf("ticker").node, RunCommand.Cause.PLACEMENT);
             int before = ticking.state().results().size();
             killTheTalker(ticking);
             assertThat(ticking.state().results().size()).isGreaterThan(before);

@@ -468,11 +468,9 @@ public final class Coordinator {
                 missed, pool.live(), node -> pool.hasHeard(node) && !memory.hasGivenUp(), nanoClock.getAsLong())) {
             return;
         }
-        List<Integer> holders =
-                lacksOwners ? homecoming.holdersAwaited(now, shard -> mover.hasStandby(now, shard)) : List.of();
         if (!lacksOwners) {
             homecoming.end();
-        } else if (awaitsFirstStatus(now) || awaitsReturns(now, holders) || memory.holdsRecoveryBack()) {
+        } else if (awaitsFirstStatus(now) || awaitsReturns(now) || memory.holdsRecoveryBack()) {
             return;
         }
         Optional<String> alarm = alarm();
@@ -490,8 +488,6 @@ public final class Coordinator {
                 scheduler.startsAmongHundreds(nanoClock.getAsLong());
             }
             mover.start(now);
-        } else if (!holders.isEmpty()) {
-            goBack(now, true);
         } else if (lacksOwners) {
             if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {
                 scheduler.lost(nanoClock.getAsLong());
@@ -535,16 +531,22 @@ public final class Coordinator {
                 && now.epoch().owners().stream().anyMatch(pool::isLive);
     }
 
-    /** A recovery that can't fetch a checkpoint gains nothing, and fences off owners that could go on without a replay when they are back. */
-    private boolean awaitsReturns(EpochContext now, List<Integer> holders) {
-        long nowNs = nanoClock.getAsLong();
-        if (!holders.isEmpty()
-                && homecoming.isWorthWaiting(uncommittedNs(), now.execution().ranMs() * 1_000_000, nowNs)) {
+    /**
+     * A recovery that can't fetch a checkpoint fences off owners that could go on without a replay when they are back. A large cluster may have
+     * lost hundreds. A small one tries at once, since a standby may have the checkpoint, or only the leader may be cut off from its holders.
+     */
+    private boolean awaitsReturns(EpochContext now) {
+        List<Integer> holders = homecoming.holdersAwaited(now);
+        if (!holders.isEmpty() && isWorthWaiting(now) && pool.isLarge()) {
             await(BlockedReason.Lack.CHECKPOINT, holders);
             homecoming.expect();
             return true;
         }
-        return homecoming.isUnderWay(now, nowNs);
+        return homecoming.isUnderWay(now, nanoClock.getAsLong());
+    }
+
+    private boolean isWorthWaiting(EpochContext now) {
+        return homecoming.isWorthWaiting(uncommittedNs(), now.execution().ranMs() * 1_000_000, nanoClock.getAsLong());
     }
 
     private long uncommittedNs() {
@@ -692,6 +694,7 @@ public final class Coordinator {
         churn.committed();
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
+        homecoming.renewPatience();
         proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
     }
 
@@ -715,17 +718,21 @@ public final class Coordinator {
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {
-        ShardRecord shard = now.execution().shards().get(away.shard());
-        if (shard.owner().incarnation() != away.incarnation()) {
+        if (!now.execution().isCurrent(away.shard(), away.incarnation())) {
             return;
         }
-        await(
-                BlockedReason.Lack.CHECKPOINT,
-                shard.checkpoint().stream()
-                        .flatMap(layer -> layer.blob().holders().stream())
-                        .toList());
-        if (mayRollBack(now, away.shard(), away.incarnation()) && shelf.givesUpFetching(now, nanoClock.getAsLong())) {
-            goBack(now, true);
+        long nowNs = nanoClock.getAsLong();
+        List<Integer> holders = homecoming.holdersAwaited(
+                now, Stream.of(now.execution().shards().get(away.shard()).checkpoint()));
+        if (holders.isEmpty() && !away.isOverdue()) {
+            return;
+        }
+        boolean givesUp = holders.isEmpty()
+                ? shelf.givesUpOnLiveHolders(nowNs)
+                : !isWorthWaiting(now) && !homecoming.areMoreComing(nowNs);
+        await(BlockedReason.Lack.CHECKPOINT, holders);
+        if (givesUp && mayRollBack(now, away.shard(), away.incarnation())) {
+            goBack(now, holders.isEmpty() ? Shelf.Holders.SILENT : Shelf.Holders.AWAY);
         }
     }
 
@@ -743,7 +750,7 @@ public final class Coordinator {
 
     private void giveUpCheckpoint(EpochContext now, Report.CheckpointLost lost) {
         if (mayRollBack(now, lost.shard(), lost.incarnation())) {
-            goBack(now, false);
+            goBack(now, Shelf.Holders.GONE);
         }
     }
 
@@ -759,8 +766,8 @@ public final class Coordinator {
                 && now.execution().isCurrent(shard, incarnation);
     }
 
-    private void goBack(EpochContext now, boolean mayReturn) {
-        rollBack(now, false, shelf.goBack(now, mayReturn, nanoClock.getAsLong()));
+    private void goBack(EpochContext now, Shelf.Holders holders) {
+        rollBack(now, false, shelf.goBack(now, holders, nanoClock.getAsLong()));
     }
 
     private void follow(EpochContext now, RunCommand.Shelving shelving) {
@@ -776,6 +783,7 @@ public final class Coordinator {
     private void rollBack(EpochContext now, boolean afresh, RunCommand.Shelving shelving) {
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
+        homecoming.renewPatience();
         mover.rollBack(now, afresh, shelving);
     }
 }

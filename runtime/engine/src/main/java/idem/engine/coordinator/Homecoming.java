@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,6 +68,10 @@ final class Homecoming {
     /** Hears that the run has all its owners. */
     void end() {
         isExpected = false;
+    }
+
+    /** Hears that the run has gone on to another commit, so that the next lack of holders gets a wait of its own. */
+    void renewPatience() {
         givingUpNs = OptionalLong.empty();
     }
 
@@ -96,12 +99,12 @@ final class Homecoming {
         return isExpected || (isRecent(nowNs) && isRestarting(now));
     }
 
-    /** Lists the holders of those layers of lost shards that can't be had. No new owner could start such a shard, unless it {@code hasStandby}. */
-    List<Integer> holdersAwaited(EpochContext now, IntPredicate hasStandby) {
+    /** Lists the holders of those layers of lost shards that can't be had. Only a standby could start such a shard. */
+    List<Integer> holdersAwaited(EpochContext now) {
         return holdersAwaited(
                 now,
                 IntStream.range(0, now.nodes().length)
-                        .filter(shard -> !pool.isLive(now.nodes()[shard]) && !hasStandby.test(shard))
+                        .filter(shard -> !pool.isLive(now.nodes()[shard]))
                         .mapToObj(shard -> now.execution().shards().get(shard).checkpoint()));
     }
 

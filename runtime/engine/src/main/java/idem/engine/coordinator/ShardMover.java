@@ -117,11 +117,6 @@ final class ShardMover {
         }
     }
 
-    /** Says whether a live node has said that it has a shard's checkpoint in memory. */
-    boolean hasStandby(EpochContext now, int shard) {
-        return standbys.holderOf(shard, now.execution()).stream().anyMatch(pool::isLive);
-    }
-
     void setTurn(double turn) {
         this.turn = turn;
     }

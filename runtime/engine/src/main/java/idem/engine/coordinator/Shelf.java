@@ -4,7 +4,6 @@ import idem.engine.ports.Member;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Fallback;
 import idem.engine.run.RunCommand;
-import idem.engine.run.ShardRecord;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,6 +34,14 @@ final class Shelf {
     private boolean doubtsLiveHolders;
     private List<Integer> awaitedDisks = List.of();
 
+    /** What has become of the holders of a checkpoint that can't be had. */
+    enum Holders {
+        AWAY,
+        /** They are live, and don't answer. */
+        SILENT,
+        GONE
+    }
+
     Shelf(NodePool pool, Homecoming homecoming, long nowNs) {
         this.pool = pool;
         this.homecoming = homecoming;
@@ -54,25 +61,21 @@ final class Shelf {
         return (long) (share * (double) elapsedNs / 1e6);
     }
 
-    /** Says whether to leave the committed checkpoints, of which a host has long been unable to fetch one. */
-    boolean givesUpFetching(EpochContext now, long nowNs) {
-        return !isWithinReach(now) || nowNs - turnedNs >= turnNs;
+    /** Says whether to leave the committed checkpoints, of which one is overdue from holders that are live. */
+    boolean givesUpOnLiveHolders(long nowNs) {
+        return nowNs - turnedNs >= turnNs;
     }
 
-    /**
-     * Chooses where the run goes, since it can't have its committed checkpoints.
-     *
-     * @param mayReturn whether those may be had later
-     */
-    RunCommand.Shelving goBack(EpochContext now, boolean mayReturn, long nowNs) {
-        doubtsLiveHolders = mayReturn && isWithinReach(now);
-        if (doubtsLiveHolders && nowNs - turnedNs >= turnNs) {
+    /** Chooses where the run goes, since it can't have one of its committed checkpoints. */
+    RunCommand.Shelving goBack(EpochContext now, Holders holders, long nowNs) {
+        doubtsLiveHolders = holders == Holders.SILENT;
+        if (doubtsLiveHolders) {
             turnNs = Math.max(LEAST_TURN_NS, 2 * turnNs);
         }
         turn(nowNs);
         long fallbackMs = now.execution().nextFallback().map(Fallback::ranMs).orElse(0L);
         return new RunCommand.Shelving(
-                mayReturn,
+                holders != Holders.GONE,
                 furthestBeyond(now, fallbackMs).map(Fallback::committed).orElse(0),
                 false);
     }
@@ -121,12 +124,6 @@ final class Shelf {
                                 .holdersAwaited(now, commit.checkpoints().stream())
                                 .isEmpty())
                 .findFirst();
-    }
-
-    private boolean isWithinReach(EpochContext now) {
-        return homecoming
-                .holdersAwaited(now, now.execution().shards().stream().map(ShardRecord::checkpoint))
-                .isEmpty();
     }
 
     private static int coresOf(List<Member> members) {

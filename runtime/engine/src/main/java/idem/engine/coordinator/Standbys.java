@@ -9,7 +9,6 @@ import idem.engine.run.ExecutionState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,7 +28,7 @@ final class Standbys {
     private long dueNs;
     private long namedNs;
 
-    private record Standby(int node, StandbyState.Id offer, boolean isHeld) {}
+    private record Standby(int node, StandbyState.Id offer) {}
 
     Standbys(Network network, long nowNs) {
         this.network = network;
@@ -42,11 +41,8 @@ final class Standbys {
         for (StandbyState.Id offer : report.held()) {
             Standby known = byShard.get(offer.shard());
             if (isCurrent(offer, execution)
-                    && (known == null
-                            || !isCurrent(known.offer, execution)
-                            || known.offer.number() < offer.number()
-                            || (known.node == node && known.offer.equals(offer)))) {
-                byShard.put(offer.shard(), new Standby(node, offer, true));
+                    && (known == null || !isCurrent(known.offer, execution) || known.offer.number() < offer.number())) {
+                byShard.put(offer.shard(), new Standby(node, offer));
             }
         }
     }
@@ -57,13 +53,6 @@ final class Standbys {
         Map<Integer, Integer> nodes = new TreeMap<>();
         byShard.forEach((shard, standby) -> nodes.put(shard, standby.node));
         return nodes;
-    }
-
-    /** Returns a shard's successor, if that has said that it has all that it needs. */
-    Optional<Integer> holderOf(int shard, ExecutionState execution) {
-        return Optional.ofNullable(byShard.get(shard))
-                .filter(standby -> standby.isHeld && isCurrent(standby.offer, execution))
-                .map(Standby::node);
     }
 
     /** Returns the shards to find successors for now. */
@@ -108,7 +97,7 @@ final class Standbys {
     private StandbyState.Id expect(int shard, int node, ExecutionState execution) {
         var id = new StandbyState.Id(
                 shard, execution.shards().get(shard).owner().incarnation(), StandbyState.Id.BY_COORDINATOR);
-        byShard.put(shard, new Standby(node, id, false));
+        byShard.put(shard, new Standby(node, id));
         return id;
     }
 

@@ -26,8 +26,11 @@ import java.util.stream.IntStream;
 
 /** Fetches the state that a node's new shards start from. The host calls it under its own lock. */
 final class StateFetcher {
-    /** Once nothing has been fetched for this long, the coordinator is told, and decides how long to wait. */
-    private static final long PATIENCE_NS = Report.CheckpointAway.AFTER_NS;
+    /** Once nothing has been fetched for this long, the coordinator is told. It knows whether the holders are away. */
+    private static final long QUIET_NS = 1_000_000_000L;
+
+    /** This outlasts a cut or a pause of some seconds that the leader does not see. */
+    private static final long PATIENCE_NS = 15_000_000_000L;
 
     private final CompletableFuture<ShardEnvironment> world;
     private final Blobs blobs;
@@ -40,7 +43,7 @@ final class StateFetcher {
 
     /** @param submitted completes with the program, and with the shard's initial state if it needs that */
     private record Fetch(
-            int incarnation, long deadlineNs, CompletableFuture<?> submitted, List<CompletableFuture<byte[]>> layers) {
+            int incarnation, long heardNs, CompletableFuture<?> submitted, List<CompletableFuture<byte[]>> layers) {
         boolean isLost() {
             return layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally)
                     && lackOfMemory().isEmpty();
@@ -55,7 +58,7 @@ final class StateFetcher {
         }
 
         Fetch renewedAt(long nowNs) {
-            return new Fetch(incarnation, nowNs + PATIENCE_NS, submitted, layers);
+            return new Fetch(incarnation, nowNs, submitted, layers);
         }
 
         boolean isOver() {
@@ -102,7 +105,7 @@ final class StateFetcher {
                 index,
                 new Fetch(
                         runner.incarnation(),
-                        nanoClock.getAsLong() + PATIENCE_NS,
+                        nanoClock.getAsLong(),
                         fromPacks ? contents.getFirst() : world,
                         contents.subList(fromPacks ? 1 : 0, contents.size())));
         if (fromPacks) {
@@ -181,13 +184,13 @@ final class StateFetcher {
         }
         List<Report> losses = new ArrayList<>();
         fetches.forEach((index, fetch) -> {
+            long quietNs = nowNs - fetch.heardNs();
             if (fetch.isLost()) {
                 losses.add(new Report.CheckpointLost(index, fetch.incarnation()));
-            } else if (nowNs - fetch.deadlineNs() > 0) {
-                losses.add(
-                        fetch.hasLayers()
-                                ? new Report.InitialStateAway(index, fetch.incarnation())
-                                : new Report.CheckpointAway(index, fetch.incarnation()));
+            } else if (!fetch.hasLayers() && quietNs > QUIET_NS) {
+                losses.add(new Report.CheckpointAway(index, fetch.incarnation(), quietNs > PATIENCE_NS));
+            } else if (quietNs > PATIENCE_NS) {
+                losses.add(new Report.InitialStateAway(index, fetch.incarnation()));
             }
         });
         return losses;

@@ -173,16 +173,17 @@ public sealed interface Report {
     /** Bytes of a result that is not yet saved can't be had, and the shard has only their hash. */
     record ResultLost(int shard, int incarnation) implements Report {}
 
-    /** Nothing of the shard's checkpoint has come for a long time, though it may be on disks that are only away. */
-    record CheckpointAway(int shard, int incarnation) implements Report {
-        /** It is first sent once nothing has been fetched for this long, which outlasts a cut or a pause of some seconds. */
-        public static final long AFTER_NS = 15_000_000_000L;
-    }
+    /**
+     * Nothing of the shard's checkpoint has come for a second or more, though it may be on disks that are only away.
+     *
+     * @param isOverdue whether that has lasted longer than even a busy holder takes
+     */
+    record CheckpointAway(int shard, int incarnation, boolean isOverdue) implements Report {}
 
     /** All the host's workers are in calls that can't be suspended, so these of its shards can't even start. */
     record WorkersHeld(int epoch, List<Integer> unstarted) implements Report {}
 
-    /** Likewise, for the program or for the state that the wiring gave the shard. Nothing can compute those again. */
+    /** The program, or the state that the wiring gave the shard, is overdue. Nothing can compute those again. */
     record InitialStateAway(int shard, int incarnation) implements Report {}
 
     /**

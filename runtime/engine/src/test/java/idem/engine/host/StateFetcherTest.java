@@ -31,7 +31,7 @@ class StateFetcherTest {
             assertThat(stateFetcher.losses()).isEmpty();
         }
         nowNs += 31 * SECOND;
-        assertThat(stateFetcher.losses()).containsExactly(new Report.CheckpointAway(7, 4));
+        assertThat(stateFetcher.losses()).containsExactly(new Report.CheckpointAway(7, 4, true));
     }
 
     @Test
