@@ -40,7 +40,7 @@ A first version dropped the marks at `toList`, so a report that wore down the li
 
 ## What it does not see
 
-Three more kinds [have since been fixed](bugs/collections-miss-some-changes.md).
+Three more kinds [have since been fixed](bugs/collections-miss-some-changes.md), and marks by content have [given way to marks by identity](bugs/collections-guess-what-is-shared.md).
 
 - Two actions on one dataset each start from its sources, so neither sees what the other does to the elements of `from`.
 - An `empty` of `collect` that makes a container with something in it counts once for each task, as in a parallel stream. Adding two empty containers to find that out would fail sound programs, such as a mean that divides by its count.

@@ -56,6 +56,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-runs-unchecked-program](cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [cluster-set-leaves-no-mark](cluster-set-leaves-no-mark.md): A restore silently undid `cluster set --confirm true`.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
+- [collections-guess-what-is-shared](collections-guess-what-is-shared.md): The collections guessed what was shared, which failed sound programs and let wrong ones pass.
 - [collections-miss-some-changes](collections-miss-some-changes.md): The collections missed three kinds of change to something shared.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [column-names-lose-their-signs](column-names-lose-their-signs.md): A column's name lost its sign, and pandas's periods were numbers.

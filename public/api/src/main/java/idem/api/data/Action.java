@@ -19,6 +19,9 @@ final class Action {
     private final List<Job.Work> works = new ArrayList<>();
     private final Errands errands;
 
+    /** The blocks of the lists whose elements it passes on without reducing them. */
+    private final List<List<Source>> passedOn = new ArrayList<>();
+
     /** The collector is then to be asked for the outcome. It writes to {@code table}, if there is one. */
     Action(Pipeline pipeline, String kind, Stage.Input last, @Nullable RowWriter table) {
         wiring = pipeline.wiring;
@@ -54,7 +57,7 @@ final class Action {
             inputs.add(wire(before, new ArrayList<>(workers)));
             feeds.add(feedOf(inputs.getLast()));
         }
-        List<Source> blocks = Source.Listed.marked(stage.sources());
+        List<Source> blocks = Source.Listed.marked(stage.sources(), List.of());
         for (int index = 0; index < workers.size(); index++) {
             List<Source> sources = new ArrayList<>();
             for (int block = index; block < blocks.size(); block += workers.size()) {
@@ -63,10 +66,22 @@ final class Action {
             wiring.define(workers.get(index), new StageWorker(shape, index, driver, sources, feeds, receivers));
         }
         errands.noteFunctions(works.get(number));
-        if (stage.head() == Head.LIST) {
-            errands.noteElements(stage.sources(), workers);
+        if (!blocks.isEmpty() && blocks.getFirst() instanceof Source.Listed) {
+            errands.noteElements(
+                    stage.sources(), workers, input.tail().reducer() == null && passesOnAgain(stage.sources()));
         }
         return new PassDriver.Stage(number, shape, workers, inputs);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean passesOnAgain(List<Source> blocks) {
+        for (List<Source> earlier : passedOn) {
+            if (earlier == blocks) {
+                return true;
+            }
+        }
+        passedOn.add(blocks);
+        return false;
     }
 
     private Feed feedOf(PassDriver.Stage stage) {

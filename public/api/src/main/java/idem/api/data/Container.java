@@ -10,7 +10,7 @@ import java.util.List;
  * What a {@code collect} has made of some elements. Unlike a reducer's total, it may hold their very parts, which {@code addAll} may change
  * no more than {@code add} may.
  *
- * @param shared the numbers of those that were shared. It may have any number of its own beside them, which a row's marks could not tell apart.
+ * @param shared the numbers of those that were shared.
  */
 record Container(Object content, BitSet shared) {
     static Rows rowOf(Object content, BitSet shared) {

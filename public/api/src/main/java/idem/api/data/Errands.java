@@ -42,27 +42,39 @@ final class Errands {
     /** A list that was given to {@code from}. Each action starts from its own copy, so those don't count as sharing it. */
     private static final class Elements implements Holder {
         private final List<Source> blocks;
-        private final List<Worker> untold = new ArrayList<>();
-        private boolean isShared;
+        private final List<List<Worker>> readers = new ArrayList<>();
+        private final BitSet shared = new BitSet();
 
         Elements(List<Source> blocks) {
             this.blocks = blocks;
         }
 
         void readBy(List<Worker> workers) {
-            untold.addAll(workers);
-            tellIfShared();
+            readers.add(workers);
+            if (!shared.isEmpty()) {
+                tell(List.of(workers));
+            }
         }
 
         @Override
         public void share(BitSet parts) {
-            isShared = true;
-            tellIfShared();
+            parts.andNot(shared);
+            if (!parts.isEmpty()) {
+                shared.or(parts);
+                tell(readers);
+            }
         }
 
-        private void tellIfShared() {
-            while (isShared && !untold.isEmpty()) {
-                untold.removeLast().shareSources();
+        private void tell(List<List<Worker>> stages) {
+            List<Source> marked = Source.Listed.marked(blocks, Holdings.numbered(blocks, shared));
+            for (List<Worker> workers : stages) {
+                for (int index = 0; index < workers.size(); index++) {
+                    List<Object> marks = new ArrayList<>();
+                    for (int block = index; block < marked.size(); block += workers.size()) {
+                        marks.add(((Source.Listed) marked.get(block)).marks());
+                    }
+                    workers.get(index).shareSources(marks);
+                }
             }
         }
     }
@@ -97,11 +109,11 @@ final class Errands {
         note(FUNCTIONS, work);
     }
 
-    /** Hears that some workers read the blocks of a list. */
+    /** Hears that some workers read the blocks of a list. A second reading that can meet the first counts as another list with the same elements. */
     @SuppressWarnings("ReferenceEquality")
-    void noteElements(List<Source> blocks, List<Worker> workers) {
+    void noteElements(List<Source> blocks, List<Worker> workers, boolean canMeetAnother) {
         for (Holder holder : holders) {
-            if (holder instanceof Elements known && known.blocks == blocks) {
+            if (!canMeetAnother && holder instanceof Elements known && known.blocks == blocks) {
                 known.readBy(workers);
                 return;
             }

@@ -1,5 +1,6 @@
 package idem.api.data;
 
+import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +16,8 @@ final class KeyedTotals {
     private final List<Object> keys = new ArrayList<>();
     private final List<Object> totals = new ArrayList<>();
 
-    KeyedTotals(Reductions reductions) {
-        this.reductions = reductions;
+    KeyedTotals(Fn.Binary<Object, Object, Object> reducer, Watch watch) {
+        reductions = new Reductions(reducer, watch, List.of(keys, totals));
     }
 
     void add(Object key, Object value) {
@@ -29,7 +30,7 @@ final class KeyedTotals {
         }
         if (entry == keys.size()) {
             keys.add(key);
-            reductions.noteKept(key);
+            reductions.noteKey(key);
             totals.add(reductions.first(value));
         } else {
             totals.set(entry, reductions.next(totals.get(entry), value));
@@ -49,13 +50,13 @@ final class KeyedTotals {
     }
 
     /** Does the same for rows, which have their places already, and whose values nothing else holds. */
-    static Rows of(Rows rows, Fn.Binary<Object, Object, Object> reducer) {
+    static Rows of(Rows rows, Fn.Binary<Object, Object, Object> reducer, Watch watch) {
         var index = new PlaceIndex(rows.count());
         var keys = new KeyColumn(rows.keys());
         Object[] totals = Columns.values(rows.values());
         int[] places = rows.places();
         int[] firstRows = new int[rows.count()];
-        long[] shared = rows.sharedContents();
+        var shared = new SharedCopies(rows.shared());
         for (int row = 0; row < firstRows.length; row++) {
             int known = index.size();
             int entry = index.find(places[row]);
@@ -73,13 +74,15 @@ final class KeyedTotals {
             }
         }
         int[] kept = Arrays.copyOf(firstRows, index.size());
-        return new Rows(
-                        kept.length,
-                        (int[]) Columns.gather(places, kept),
-                        Columns.gather(rows.keys(), kept),
-                        Columns.of(Arrays.copyOf(totals, kept.length)),
-                        new long[0])
-                .markedByContent(shared);
+        var reduced = new Rows(
+                kept.length,
+                (int[]) Columns.gather(places, kept),
+                Columns.gather(rows.keys(), kept),
+                Columns.of(Arrays.copyOf(totals, kept.length)),
+                new long[0]);
+        return Aliases.areNone(rows.marks()) && watch.isEmpty()
+                ? reduced
+                : watch.markTotals(reduced, shared.unchanged());
     }
 
     /** Compares whole numbers without boxing them. */

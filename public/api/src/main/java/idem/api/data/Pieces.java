@@ -32,6 +32,9 @@ final class Pieces implements Sink {
         this.pieceBytes = pieceBytes;
         this.taker = taker;
         output = tail.open(watch);
+        if (taker != null) {
+            watch.noteOtherPieces();
+        }
     }
 
     @Override

@@ -79,7 +79,8 @@ final class Pile {
     private static Rows reduce(Rows rows, Fn.Binary<Object, Object, Object> reducer) {
         Columns.restartIdentities();
         Watch watch = Watch.ofCaptures(List.of(new Watch.Function("a reducer or the addAll of a collect", reducer)));
-        Rows totals = Container.areIn(rows) ? Container.merge(rows, reducer, watch) : KeyedTotals.of(rows, reducer);
+        Rows totals =
+                Container.areIn(rows) ? Container.merge(rows, reducer, watch) : KeyedTotals.of(rows, reducer, watch);
         watch.check();
         return totals;
     }

@@ -34,18 +34,18 @@ final class RowCollector implements Collector, Selective {
         pile = new Pile(reducer == null ? null : Closure.of(reducer));
         feed.serve(0, feed.blocks);
         Rows rows = pile.all();
-        long[] contents = reducer == null ? new long[0] : rows.sharedContents();
+        var copies = new SharedCopies(reducer == null ? List.of() : rows.shared());
         List<Object> elements = new ArrayList<>(Arrays.asList(Columns.values(rows.values())));
         if (Container.areIn(rows)) {
             var container = (Container) elements.getFirst();
             elements.set(0, container.content());
-            contents = Aliases.contents(container.sharedParts(), contents);
+            copies = new SharedCopies(container.sharedParts());
         }
         pile = new Pile(null);
         Object value = ((Fn<List<Object>, Object>) Closure.of(finish).open()).apply(elements);
         shared = reducer == null
                 ? new SharedParts(rows.marks(), true)
-                : new SharedParts(Aliases.findByContent(SharedParts.columnsOf(value), contents), false);
+                : new SharedParts(Aliases.find(SharedParts.columnsOf(value), copies.unchanged()), false);
         return Future.of(value);
     }
 

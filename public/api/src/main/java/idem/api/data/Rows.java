@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys none if there are no places
  * @param marks which parts of each row were shared before it was copied, as {@link Aliases} has them
  */
-record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
+record Rows(int count, int[] places, Object keys, Object values, Object marks) {
     /** Two such digits cover all the bits in which the places of one bucket can differ. */
     private static final int DIGIT_BITS = 13;
 
@@ -39,7 +39,7 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
         return new Rows(places.length, places, Columns.of(keys), Columns.of(values), new long[0]);
     }
 
-    Rows withMarks(long[] found) {
+    Rows withMarks(Object found) {
         return new Rows(count, places, keys, values, found);
     }
 
@@ -49,14 +49,9 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
         return withMarks(all);
     }
 
-    /** Returns the {@linkplain Aliases#contents contents} of the parts that have marks. */
-    long[] sharedContents() {
-        return Aliases.contents(Aliases.marked(List.of(keys, values), marks), new long[0]);
-    }
-
-    /** A reducer moves parts about and copies them, so a total's can only be known again by what they hold. */
-    Rows markedByContent(long[] contents) {
-        return withMarks(Aliases.findByContent(List.of(keys, values), contents));
+    /** Returns the parts that have marks. */
+    List<Object> shared() {
+        return Aliases.marked(List.of(keys, values), marks);
     }
 
     /** Takes batches that are not empty. */
@@ -75,24 +70,20 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
             values.add(batch.values);
         }
         return new Rows(
-                count,
-                (int[]) Columns.concat(places),
-                Columns.concat(keys),
-                Columns.concat(values),
-                marksOf(batches, count));
+                count, (int[]) Columns.concat(places), Columns.concat(keys), Columns.concat(values), marksOf(batches));
     }
 
-    private static long[] marksOf(List<Rows> batches, int count) {
-        long[] marks = new long[0];
-        int filled = 0;
+    private static Object marksOf(List<Rows> batches) {
+        boolean hasAny = false;
         for (Rows batch : batches) {
-            if (batch.marks.length > 0) {
-                marks = marks.length == 0 ? new long[count] : marks;
-                System.arraycopy(batch.marks, 0, marks, filled, batch.count);
-            }
-            filled += batch.count;
+            hasAny |= !Aliases.areNone(batch.marks);
         }
-        return marks;
+        List<Object> columns = new ArrayList<>();
+        for (int at = 0; hasAny && at < batches.size(); at++) {
+            Rows batch = batches.get(at);
+            columns.add(Aliases.areNone(batch.marks) ? new long[batch.count] : batch.marks);
+        }
+        return hasAny ? Columns.concat(columns) : new long[0];
     }
 
     Rows slice(int from, int to) {
@@ -102,7 +93,7 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
             return this;
         }
         Object sliced = Columns.slice(values, from, to);
-        long[] theirMarks = marks.length == 0 ? marks : Arrays.copyOfRange(marks, from, to);
+        Object theirMarks = Aliases.areNone(marks) ? marks : Columns.slice(marks, from, to);
         return places.length == 0
                 ? unkeyed(to - from, sliced).withMarks(theirMarks)
                 : new Rows(
@@ -121,7 +112,7 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
                         (int[]) Columns.gather(places, rows),
                         Columns.gather(keys, rows),
                         Columns.gather(values, rows),
-                        marks.length == 0 ? marks : (long[]) Columns.gather(marks, rows));
+                        Aliases.areNone(marks) ? marks : Columns.gather(marks, rows));
     }
 
     /** Rows of one place keep their order. */

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param marks as {@link Aliases} has them: for each element if the value {@code isOfRows}, and otherwise for the value as one row
  */
-record SharedParts(long[] marks, boolean isOfRows) {
+record SharedParts(Object marks, boolean isOfRows) {
     static SharedParts none() {
         return new SharedParts(new long[0], false);
     }

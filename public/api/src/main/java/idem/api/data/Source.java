@@ -7,7 +7,6 @@ import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import idem.api.spi.RecordTables;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Where the rows of one block of a first stage are. */
@@ -32,29 +31,29 @@ sealed interface Source {
     }
 
     /** Has the {@link Rows#marks} of its elements once an action has found them. */
-    record Listed(List<Object> elements, long[] marks) implements Source {
+    record Listed(List<Object> elements, Object marks) implements Source {
         @Override
         public Rows read() {
             return Rows.unkeyed(elements.size(), Columns.of(elements.toArray())).withMarks(marks);
         }
 
-        /** Marks what the elements of some blocks share with each other, if they are of a list. */
-        static List<Source> marked(List<Source> blocks) {
+        /** Marks what the elements of some blocks share with each other or with what is {@code heldElsewhere}, if they are of a list. */
+        static List<Source> marked(List<Source> blocks, List<Object> heldElsewhere) {
             List<Object> all = new ArrayList<>();
             for (Source block : blocks) {
                 if (block instanceof Listed listed) {
                     all.addAll(listed.elements);
                 }
             }
-            long[] marks = Aliases.find(List.of(all), List.of());
-            if (marks.length == 0) {
+            Object marks = Aliases.find(List.of(all), heldElsewhere);
+            if (Aliases.areNone(marks)) {
                 return blocks;
             }
             List<Source> marked = new ArrayList<>();
             int from = 0;
             for (Source block : blocks) {
                 List<Object> elements = ((Listed) block).elements;
-                marked.add(new Listed(elements, Arrays.copyOfRange(marks, from, from + elements.size())));
+                marked.add(new Listed(elements, Columns.slice(marks, from, from + elements.size())));
                 from += elements.size();
             }
             return marked;

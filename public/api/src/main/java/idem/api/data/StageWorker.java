@@ -28,7 +28,6 @@ final class StageWorker implements Worker, Selective {
     /** Null unless rows are being joined, or placed for a sort, as they come. */
     private @Nullable BlockRun streamed;
 
-    private boolean areSourcesShared;
     private boolean isFirstPass;
     private int side;
 
@@ -49,8 +48,10 @@ final class StageWorker implements Worker, Selective {
     }
 
     @Override
-    public void shareSources() {
-        areSourcesShared = true;
+    public void shareSources(List<Object> marks) {
+        for (int at = 0; at < marks.size(); at++) {
+            sources.set(at, new Source.Listed(((Source.Listed) sources.get(at)).elements(), marks.get(at)));
+        }
     }
 
     @Override
@@ -140,7 +141,6 @@ final class StageWorker implements Worker, Selective {
         } else if (ofSide != LEFT) {
             return List.of();
         }
-        Rows rows = sources.get(block / stage.workers()).read();
-        return List.of(areSourcesShared ? rows.allMarked() : rows);
+        return List.of(sources.get(block / stage.workers()).read());
     }
 }

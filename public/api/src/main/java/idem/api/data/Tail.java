@@ -83,7 +83,7 @@ sealed interface Tail {
         @Override
         public Output open(Watch watch) {
             List<Object> total = new ArrayList<>(1);
-            var reductions = new Reductions(next, watch);
+            var reductions = new Reductions(next, watch, List.of(total));
             return new Output() {
                 @Override
                 public void accept(Object element) {
@@ -119,7 +119,7 @@ sealed interface Tail {
             implements Tail {
         @Override
         public Output open(Watch watch) {
-            var totals = new KeyedTotals(new Reductions(reducer, watch));
+            var totals = new KeyedTotals(reducer, watch);
             return new Output() {
                 @Override
                 public void accept(Object element) {

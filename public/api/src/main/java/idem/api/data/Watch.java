@@ -2,10 +2,10 @@ package idem.api.data;
 
 import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
+import idem.api.spi.Copies;
 import idem.api.spi.Fingerprints;
 import idem.api.spi.Parts;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -32,6 +32,8 @@ final class Watch {
     private final List<Watched> watched = new ArrayList<>();
     private final List<Watched> sent = new ArrayList<>();
     private final List<Object> parts = new ArrayList<>();
+
+    private boolean hasOtherPieces;
 
     private Watch(List<Function> functions) {
         this.functions = functions;
@@ -96,7 +98,40 @@ final class Watch {
         return rows.withMarks(findShared(columnsOf(rows, keysAreSeen)));
     }
 
-    long[] findShared(List<Object> columns) {
+    /** Does the same for a reducer's keys and totals, in which some parts are {@code copies} of shared ones. */
+    Rows markTotals(Rows rows, List<Object> copies) {
+        List<Object> held = new ArrayList<>(parts);
+        held.addAll(copies);
+        return rows.withMarks(Aliases.find(columnsOf(rows, true), held));
+    }
+
+    /** Hears that the task's output leaves in pieces, of which none can tell what it shares with the others. */
+    void noteOtherPieces() {
+        hasOtherPieces = true;
+    }
+
+    boolean hasOtherPieces() {
+        return hasOtherPieces;
+    }
+
+    boolean isEmpty() {
+        return parts.isEmpty();
+    }
+
+    /** Returns the large ones among a value's outermost parts that are watched. */
+    List<Object> largeIn(Object value) {
+        return parts.isEmpty() ? List.of() : Copies.largeAndWatched(value, parts);
+    }
+
+    /** Does what {@link Copies#settle} does, and fails if a copy of something shared has been changed. */
+    void settle(List<Object> pairs, List<Object> shared, List<Object> changed, List<?> totals) {
+        Copies.settle(pairs, shared, changed, totals, parts);
+        if (!changed.isEmpty()) {
+            throw new IllegalStateException(complaintAbout(new Watched(changed.getFirst(), 0, Holder.ELEMENTS)));
+        }
+    }
+
+    Object findShared(List<Object> columns) {
         return Aliases.find(columns, parts);
     }
 
@@ -128,16 +163,6 @@ final class Watch {
                 }
             }
         };
-    }
-
-    /** Fails unless some shared parts of an element are among the {@linkplain Aliases#contents contents} of its copy. */
-    void requireAmong(long[] contents, List<Object> shared) {
-        for (Object part : shared) {
-            long fingerprint = Fingerprints.of(part);
-            if (Arrays.binarySearch(contents, fingerprint) < 0) {
-                throw new IllegalStateException(complaintAbout(new Watched(part, fingerprint, Holder.ELEMENTS)));
-            }
-        }
     }
 
     void check() {

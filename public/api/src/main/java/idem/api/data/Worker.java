@@ -1,6 +1,7 @@
 package idem.api.data;
 
 import idem.api.Future;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@link Driver} asks of the objects of a stage. Requests that run the program's functions are one-way, so that an exception fails the run. */
@@ -18,8 +19,8 @@ interface Worker extends Inlet {
             @Nullable Route route,
             @Nullable Ranges ranges) {}
 
-    /** Hears from the wiring that something else holds a part of the list that it reads, so no function may change its elements. */
-    void shareSources();
+    /** Hears from the wiring that something else holds a part of the list that it reads, and gets new {@link Rows#marks} for each of its blocks. */
+    void shareSources(List<Object> marks);
 
     /** Takes the buckets from {@code from} up to {@code to}. The first pass may keep fewer. */
     void load(@Nullable Closure reducer, int from, int to, boolean isFirst, long roomBytes);

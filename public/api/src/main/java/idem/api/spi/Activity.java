@@ -13,6 +13,9 @@ public abstract class Activity {
     @Nullable
     Object ofPipelines;
 
+    /** A cache for the collections' reducers. */
+    Copies.@Nullable Index watchedParts;
+
     /** {@return the calling thread's activity} */
     public static Activity current() {
         Activity activity = CURRENT.get();

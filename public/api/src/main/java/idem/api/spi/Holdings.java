@@ -37,7 +37,8 @@ public final class Holdings {
         int[] next = {0};
         Parts.visit(value, part -> {
             var place = new Place(holder, next[0]++);
-            Place first = Parts.canChange(part) ? ((Holdings) holdings).firstPlaces.putIfAbsent(part, place) : null;
+            Object root = Parts.rootOf(part);
+            Place first = Parts.canChange(root) ? ((Holdings) holdings).firstPlaces.putIfAbsent(root, place) : null;
             if (first != null) {
                 shared.add(first.holder).add(first.number).add(place.holder).add(place.number);
             }

@@ -44,6 +44,9 @@ public final class Parts {
     /** A value with more members than this takes longer to search than a small one takes to copy. */
     private static final int FEW_MEMBERS = 64;
 
+    /** An array of primitives takes about as long to copy as a collection with this many times fewer members. */
+    private static final int PRIMITIVES_PER_MEMBER = 16;
+
     private static final ClassValue<Kind> KINDS = new ClassValue<>() {
         @Override
         protected Kind computeValue(Class<?> type) {
@@ -54,8 +57,10 @@ public final class Parts {
     private static final ClassValue<Boolean> IS_UNMODIFIABLE =
             named("java\\.util\\.(ImmutableCollections\\$|Collections\\$(Unmodifiable|Empty|Singleton|Copies)).*");
 
-    private static final ClassValue<Boolean> IS_A_VIEW = named(
-            "java\\.util\\..*(SubList|ReverseOrderListView).*|idem\\.verifier\\.runtime\\.(MapView|Reversed|TreeRange|TreeKeys).*");
+    private static final ClassValue<Boolean> IS_A_VIEW =
+            named("java\\.util\\.(.*SubList|ReverseOrder.*View|Arrays\\$ArrayList"
+                    + "|Collections\\$(Unmodifiable|Synchronized|Checked|.*SetFromMap)).*"
+                    + "|idem\\.verifier\\.runtime\\.(MapView|Reversed|TreeRange|TreeKeys|StableSet\\$Reversed).*");
 
     private Parts() {}
 
@@ -97,6 +102,23 @@ public final class Parts {
             });
         }
         return parts;
+    }
+
+    /** {@return all the parts in some values that can change, each once} */
+    public static List<Object> changeableIn(List<?> values) {
+        List<Object> parts = new ArrayList<>();
+        Set<Object> seen = newSet();
+        for (Object value : values) {
+            visit(value, part -> seen.add(part) && (!canChange(part) || parts.add(part)));
+        }
+        return parts;
+    }
+
+    /** Says whether a part takes long to copy. */
+    static boolean isLarge(Object part) {
+        return kindOf(part) == Kind.PRIMITIVES
+                ? Array.getLength(part) >= FEW_MEMBERS * PRIMITIVES_PER_MEMBER
+                : !areFew(part);
     }
 
     /** {@return whether {@link #overlap} would soon be done with a value} */
@@ -151,9 +173,15 @@ public final class Parts {
                 : part.getClass() == ArrayList.class || !IS_UNMODIFIABLE.get(part.getClass());
     }
 
-    /** Says whether a change to a part would go to another collection. */
-    static boolean isAView(Object part) {
-        return !part.getClass().isArray() && IS_A_VIEW.get(part.getClass());
+    /** Returns the part itself, or for a view the collection or array that has its members. */
+    @SuppressWarnings("ReferenceEquality")
+    static Object rootOf(Object part) {
+        Class<?> type = part.getClass();
+        if (type.isArray() || type == ArrayList.class || !IS_A_VIEW.get(type)) {
+            return part;
+        }
+        Object behind = Views.get().behind(part);
+        return behind == part ? part : rootOf(behind);
     }
 
     private static ClassValue<Boolean> named(String pattern) {
@@ -228,7 +256,7 @@ public final class Parts {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private static boolean holds(List<Object> parts, Object wanted) {
+    static boolean holds(List<Object> parts, Object wanted) {
         for (Object part : parts) {
             if (part == wanted) {
                 return true;
@@ -237,7 +265,7 @@ public final class Parts {
         return false;
     }
 
-    private static Set<Object> setOf(List<Object> parts) {
+    static Set<Object> setOf(List<Object> parts) {
         Set<Object> set = newSet();
         set.addAll(parts);
         return set;

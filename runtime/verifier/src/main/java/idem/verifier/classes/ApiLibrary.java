@@ -27,6 +27,7 @@ public final class ApiLibrary {
             RECORD_TYPES,
             "idem/api/spi/Aliases",
             COLUMNS,
+            "idem/api/spi/Copies",
             "idem/api/spi/Fingerprints",
             "idem/api/spi/Holdings",
             "idem/api/spi/KeyClasses",
