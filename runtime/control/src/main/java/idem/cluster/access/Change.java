@@ -83,6 +83,7 @@ public record Change(
                     Request.WiringTwin _,
                     Request.Status _,
                     Request.ListRevoked _,
+                    Request.SignHolds _,
                     Request.Watch _,
                     Request.Trace _,
                     Request.Locate _,

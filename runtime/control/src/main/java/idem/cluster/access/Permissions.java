@@ -46,6 +46,7 @@ public final class Permissions {
             case Request.WhyNoLeader _,
                     Request.Status _,
                     Request.ListRevoked _,
+                    Request.SignHolds _,
                     Request.Watch _,
                     Request.Trace _,
                     Request.Locate _,
@@ -137,10 +138,12 @@ public final class Permissions {
 
     /**
      * Says why a node may not send a request, if so. Any request that follows the grid counts as a worker's, whoever sent it, so only those
-     * that are listed here may.
+     * that are listed here may, and servers among themselves may read the log of changes.
      */
     public static Optional<String> objectionToNode(Principal who, Request request) {
-        return who.role() != Role.WORKER || isForWorkers(request)
+        return who.role() != Role.WORKER
+                        || isForWorkers(request)
+                        || (who.mayLead() && request instanceof Request.ReadChanges)
                 ? Optional.empty()
                 : objectionTo(who, neededFor(request));
     }
@@ -156,12 +159,8 @@ public final class Permissions {
                         || (call.request() instanceof Request.Ready ready && isForWorkers(ready));
             // A worker may have been started at a voter's address.
             case Request.HoldsReplica report -> report.held().isEmpty();
-            case Request.UpdateIndex _,
-                    Request.Inventory _,
-                    Request.KeepLog _,
-                    Request.MergeLog _,
-                    Request.ReadChanges _,
-                    Request.Weigh _ -> true;
+            case Request.UpdateIndex _, Request.Inventory _, Request.KeepLog _, Request.MergeLog _, Request.Weigh _ ->
+                true;
             default -> false;
         };
     }

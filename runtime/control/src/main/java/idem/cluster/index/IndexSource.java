@@ -33,7 +33,7 @@ public final class IndexSource {
         LeaderHistory.Point last = request.answeredAt();
         boolean followsOwnAnswer = last.nonce() == nonce;
         boolean hasTombstones = last.version() >= lastChangeOfTombstones(ledger) && followsOwnAnswer;
-        IndexFeed.Answer answer = feed.answer(request.outline(), ledger);
+        IndexFeed.Answer answer = feed.answer(request.outline(), ledger, request.unheeded());
         // After this leader's answer, an index lists every run on which it differs. After another's, it may have left
         // out some tombstones.
         boolean leavesNothingOut = followsOwnAnswer

@@ -4,15 +4,23 @@ import idem.cluster.access.Change;
 import idem.cluster.access.Permissions;
 import idem.cluster.access.RevocationLease;
 import idem.cluster.leader.voters.VoterIndexes;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.HoldsAndCancels;
+import idem.cluster.ledger.Tombstones;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Principal;
 import idem.cluster.transport.Role;
+import idem.cluster.transport.Signatures;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -51,6 +59,9 @@ final class AccessHandler {
     }
 
     CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
+        if (request instanceof Request.UpdateIndex update && !who.mayLead()) {
+            return handlers.apply(update.onAWorkersWord(isServer(update.node())));
+        }
         return Change.actionOf(request)
                 .map(action -> logAndMake(new Asked(who, action), request))
                 .orElseGet(() -> handlers.apply(request));
@@ -70,6 +81,43 @@ final class AccessHandler {
     /** Each voter sends its revocations ahead of its answers, so the leader has those of the majority that confirms it. */
     CompletableFuture<Reply> listRevoked() {
         return term.read().thenApply(_ -> new Reply.Revoked(voters.calls().revoked()));
+    }
+
+    /** The ledger first notes that signing has begun, but full disks must not keep a client from its status. */
+    CompletableFuture<Reply> signHolds(Request.SignHolds asked) {
+        Signatures keys = voters.calls().signatures().orElse(null);
+        if (keys == null) {
+            return now(new Reply.Refused("this cluster has no certificates, and so signs nothing"));
+        }
+        boolean isFirst = !term.ledger().deletions().safeguards().signsHolds();
+        CompletableFuture<?> noted = isFirst
+                ? term.loop()
+                        .limit(
+                                term.commit(new Entry.AddTombstones(Tombstones.SIGNING_HOLDS))
+                                        .copy(),
+                                Timeouts.ANSWER)
+                        .handle((_, _) -> true)
+                : CompletableFuture.completedFuture(true);
+        return noted.thenComposeAsync(_ -> handlers.apply(new Request.Status()), term.loop())
+                .thenCompose(reply -> reply instanceof Reply.Status(ClusterStatus status)
+                        ? term.loop().offload(() -> signed(asked, isFirst, status, keys))
+                        : now(reply));
+    }
+
+    private static Reply signed(Request.SignHolds asked, boolean isFirst, ClusterStatus status, Signatures keys) {
+        Set<String> known = new HashSet<>(status.forgotten());
+        status.runs().forEach(run -> known.add(run.identity()));
+        HoldsAndCancels sum = asked.earlier().stream()
+                .filter(keys::isByServer)
+                .map(part -> HoldsAndCancels.CODEC.decode(part.content()))
+                .reduce(status.holdsAndCancels(), HoldsAndCancels::plus)
+                .plus(isFirst ? asked.unsigned().onlyCancelsOutside(known) : HoldsAndCancels.NONE);
+        return new Reply.SignedHolds(keys.sign(HoldsAndCancels.CODEC.encode(sum)));
+    }
+
+    private boolean isServer(int node) {
+        return term.ledger().roster().disks().stream()
+                .anyMatch(known -> known.isServer() && (known.node() == node || known.former() == node));
     }
 
     private CompletableFuture<Reply> logAndMake(Asked asked, Request.ForLeader request) {

@@ -410,6 +410,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.AddTombstones found -> recovery.add(found.tombstones());
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.ListRevoked _ -> access.listRevoked();
+            case Request.SignHolds asked -> access.signHolds(asked);
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining(), drain.id());
             case Request.Drained drained -> nodes.drained(drained.node());

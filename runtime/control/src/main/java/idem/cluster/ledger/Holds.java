@@ -70,6 +70,11 @@ public record Holds(
         return found;
     }
 
+    /** Leaves out the releases. */
+    Holds standing() {
+        return new Holds(byRun, new TreeMap<>());
+    }
+
     Holds plus(Holds more) {
         SortedMap<Long, NumberRanges> released = new TreeMap<>(releasedByNonce);
         more.releasedByNonce.forEach((nonce, numbers) -> released.merge(nonce, numbers, NumberRanges::plus));

@@ -4,6 +4,7 @@ import idem.engine.wire.RecordCodec;
 import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -23,6 +24,22 @@ public record HoldsAndCancels(@Tag(1) Holds holds, @Tag(2) SortedMap<String, Run
         more.cancelled.forEach((identity, end) ->
                 all.merge(identity, end, BinaryOperator.maxBy(Comparator.comparingInt(RunListing.Stop::results))));
         return new HoldsAndCancels(holds.plus(more.holds), all);
+    }
+
+    public boolean include(HoldsAndCancels others) {
+        return plus(others).equals(plus(NONE));
+    }
+
+    /** Returns the part that can only keep runs, and so may be taken on anybody's word. */
+    public HoldsAndCancels onlyStandingHolds() {
+        return new HoldsAndCancels(holds.standing(), new TreeMap<>());
+    }
+
+    /** Returns the cancels of all runs but those with these identities. */
+    public HoldsAndCancels onlyCancelsOutside(Set<String> runs) {
+        SortedMap<String, RunListing.Stop> others = new TreeMap<>(cancelled);
+        others.keySet().removeAll(runs);
+        return new HoldsAndCancels(Holds.NONE, others);
     }
 
     /** Returns the holds and releases in the form in which the ledger takes them. */

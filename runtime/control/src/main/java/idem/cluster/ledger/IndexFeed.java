@@ -34,7 +34,12 @@ public final class IndexFeed {
     private @Nullable RunTable seen;
 
     /** The first call goes through every result. A ledger may be older than the last one. */
-    public synchronized Answer answer(IndexOutline index, Ledger ledger) {
+    public Answer answer(IndexOutline index, Ledger ledger) {
+        return answer(index, ledger, Tombstones.NONE);
+    }
+
+    /** Does the same for an index that takes some runs for deleted, though the ledger keeps them. It counts as having all of those. */
+    public synchronized Answer answer(IndexOutline index, Ledger ledger, Tombstones unheeded) {
         follow(ledger.table());
         SortedMap<Long, RunRecord> compared = new TreeMap<>();
         Set<String> differing = new HashSet<>();
@@ -55,6 +60,16 @@ public final class IndexFeed {
         }
 
         long[] rest = digests.clone();
+        if (!unheeded.equals(Tombstones.NONE)) {
+            Tombstones onDisk = ledger.deletions().tombstones().plus(unheeded);
+            for (RunRecord run : ledger.runs()) {
+                if (onDisk.cover(run.identity(), run.serial())) {
+                    compared.remove(run.id());
+                    rest[IndexedRun.groupOf(run.identity())] -=
+                            Objects.requireNonNull(byRun.get(run.identity())).digest();
+                }
+            }
+        }
         List<IndexUpdate> updates = new ArrayList<>();
         int room = IndexUpdate.MOST_RESULTS;
         for (RunRecord run : compared.values()) {

@@ -10,9 +10,17 @@ import java.util.function.BinaryOperator;
  *
  * @param archive its place, or empty if there is none
  * @param confirm "true" if submissions are confirmed by default
+ * @param signsHolds whether a leader has signed the holds and cancels for a witness, so that a recovery need believe no unsigned ones
  */
-public record Safeguards(@Tag(1) Setting archive, @Tag(2) Setting confirm) {
+public record Safeguards(
+        @Tag(1) Setting archive,
+        @Tag(2) Setting confirm,
+        @Tag(3) boolean signsHolds) {
     public static final Safeguards NONE = new Safeguards(Setting.UNSET, Setting.UNSET);
+
+    public Safeguards(Setting archive, Setting confirm) {
+        this(archive, confirm, false);
+    }
 
     /**
      * One choice.
@@ -69,7 +77,9 @@ public record Safeguards(@Tag(1) Setting archive, @Tag(2) Setting confirm) {
     /** Takes what is set in {@code asked}. Unless that {@code replaces}, it only fills in what has never been set. */
     Safeguards changedBy(Safeguards asked, boolean replaces, long nowMs) {
         return new Safeguards(
-                archive.changedBy(asked.archive, replaces, nowMs), confirm.changedBy(asked.confirm, replaces, nowMs));
+                archive.changedBy(asked.archive, replaces, nowMs),
+                confirm.changedBy(asked.confirm, replaces, nowMs),
+                signsHolds);
     }
 
     Safeguards withArchiveDisputed() {
@@ -77,6 +87,9 @@ public record Safeguards(@Tag(1) Setting archive, @Tag(2) Setting confirm) {
     }
 
     Safeguards merge(Safeguards other) {
-        return new Safeguards(Setting.LATER.apply(archive, other.archive), Setting.LATER.apply(confirm, other.confirm));
+        return new Safeguards(
+                Setting.LATER.apply(archive, other.archive),
+                Setting.LATER.apply(confirm, other.confirm),
+                signsHolds || other.signsHolds);
     }
 }

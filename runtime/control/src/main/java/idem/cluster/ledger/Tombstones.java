@@ -28,6 +28,10 @@ public record Tombstones(
         @Tag(5) Holds holds) {
     public static final Tombstones NONE = of(List.of());
 
+    /** Says only that the cluster {@link Safeguards#signsHolds}. */
+    public static final Tombstones SIGNING_HOLDS =
+            NONE.with(new Safeguards(Safeguards.Setting.UNSET, Safeguards.Setting.UNSET, true));
+
     public Tombstones {
         safeguards = Objects.requireNonNullElse(safeguards, Safeguards.NONE);
         holds = Objects.requireNonNullElse(holds, Holds.NONE);
@@ -70,6 +74,11 @@ public record Tombstones(
     /** Adds the holds of version 0.2.0 that one disk's records show. No leader may have heard of them. */
     public Tombstones withHoldsOn(List<KnownRun> runs) {
         return with(holds.plus(Holds.unnamedOn(runs)));
+    }
+
+    /** Returns the part that can only keep runs, and so may be taken on anybody's word. */
+    public Tombstones onlyStandingHolds() {
+        return NONE.with(holds.standing());
     }
 
     public boolean include(Tombstones others) {

@@ -3,9 +3,11 @@ package idem.cluster.protocol;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.NoServerException;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.RaftRelays;
 import idem.cluster.transport.Service;
+import idem.cluster.transport.Signatures;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
@@ -50,6 +52,17 @@ public final class Calls {
                 : sendDirectly(to, request, timeout);
     }
 
+    /** Yields whether a node has a certificate that may lead, and fails if it is silent. */
+    public CompletableFuture<Boolean> isServer(Address node, Duration timeout) {
+        var question = new Request.WhoLeads();
+        return transport
+                .requestOfServer(node, serviceOf(question), question.getClass(), REQUESTS.encode(question), timeout)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure -> NoServerException.caused(failure)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** Makes another node's call, by no further detour. */
     public CompletableFuture<Reply> passOn(Request.PassOn call) {
         boolean isVote = call.request() instanceof Request.Raft raft
@@ -83,6 +96,7 @@ public final class Calls {
                     Request.ReadProgress _,
                     Request.NoteProgress _,
                     Request.SyncRevocation _,
+                    Request.ReadChanges _,
                     Request.PassOn _,
                     Request.JoinThrough _ -> true;
             default -> false;
@@ -151,6 +165,11 @@ public final class Calls {
     /** Returns the serials that this process knows to be revoked. */
     public Set<String> revoked() {
         return transport.revocations().serials();
+    }
+
+    /** See {@link idem.cluster.transport.Links#signatures}. */
+    public Optional<Signatures> signatures() {
+        return transport.signatures();
     }
 
     public ClusterGeneration generation() {

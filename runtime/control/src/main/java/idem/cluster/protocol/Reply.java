@@ -14,6 +14,7 @@ import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.RunSerial;
+import idem.cluster.transport.Signed;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -103,6 +104,8 @@ public sealed interface Reply {
     record Changes(List<Change> records, ChangeIds held) implements Reply {}
 
     record Revoked(Set<String> serials) implements Reply {}
+
+    record SignedHolds(Signed holds) implements Reply {}
 
     record Allowance(long millis) implements Reply {}
 

@@ -6,6 +6,7 @@ import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Holds;
+import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.IndexOutline;
 import idem.cluster.ledger.LeaderHistory;
@@ -22,6 +23,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.RunSerial;
+import idem.cluster.transport.Signed;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
 import idem.verifier.logs.LogMessage;
@@ -394,6 +396,13 @@ public sealed interface Request {
     /** Is answered with {@link Reply.Revoked}, once a majority has confirmed the leader. */
     record ListRevoked() implements ForLeader {}
 
+    /**
+     * Has the leader sign its holds and cancels for a witness, with those that it or another server has signed {@code earlier}.
+     *
+     * @param unsigned what else the witness has. It counts only the first time, and only where it can harm no run.
+     */
+    record SignHolds(List<Signed> earlier, HoldsAndCancels unsigned) implements ForLeader {}
+
     /** Only has the leader log that a certificate has been issued. */
     record NoteIssued(String serial, String name, Role role) implements ForLeader {}
 
@@ -434,14 +443,31 @@ public sealed interface Request {
      * @param answeredAt the ledger from which its last request to this leader was answered, or the start
      * @param report the most that it knows of each run that the outline lists. It is null if the disk only catches up.
      * @param tombstones none, if they are all among those that this leader has sent
+     * @param unheeded those that the index has and the leader does not take, whose runs the index will refuse
      */
     record UpdateIndex(
             int node,
             LeaderHistory.Point answeredAt,
             IndexOutline outline,
             @Nullable IndexSummary report,
-            Tombstones tombstones)
-            implements ForLeader {}
+            Tombstones tombstones,
+            Tombstones unheeded)
+            implements ForLeader {
+        public UpdateIndex(
+                int node,
+                LeaderHistory.Point answeredAt,
+                IndexOutline outline,
+                @Nullable IndexSummary report,
+                Tombstones tombstones) {
+            this(node, answeredAt, outline, report, tombstones, Tombstones.NONE);
+        }
+
+        /** Returns what counts of it if a worker may have written it, and so perhaps in a server's name. */
+        public UpdateIndex onAWorkersWord(boolean namesServer) {
+            return new UpdateIndex(
+                    node, answeredAt, outline, namesServer ? null : report, tombstones.onlyStandingHolds(), tombstones);
+        }
+    }
 
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}

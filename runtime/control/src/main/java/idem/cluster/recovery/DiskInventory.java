@@ -8,6 +8,7 @@ import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.ResultPlaces;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
@@ -61,6 +62,53 @@ public final class DiskInventory {
                         .toList()));
     }
 
+    /**
+     * Takes in, after all others, the disks of nodes with a worker's certificate. They may add runs, results and holds, but can neither
+     * delete a run nor contradict what a server has of it.
+     */
+    void addWordOfWorkers(List<DiskContents> disks) {
+        if (disks.isEmpty()) {
+            return;
+        }
+        Map<String, RunListing> known = listed.stream().collect(Collectors.toMap(RunListing::identity, run -> run));
+        Set<RunSerial> serials = serialsOf(listed.stream());
+        List<RunListing> claimed = RunListing.gatherByRun(disks.stream().flatMap(disk -> disk.runs().stream()));
+        Stream<RunListing> news = claimed.stream()
+                .filter(run -> known.containsKey(run.identity())
+                        || !serials.contains(run.lifecycle().serial()))
+                .map(run -> Optional.ofNullable(known.get(run.identity()))
+                        .map(own -> additionTo(own, run))
+                        .orElse(run));
+        listed = RunListing.gatherByRun(Stream.concat(listed.stream(), news));
+        disks.forEach(disk -> tombstones = tombstones.plus(disk.tombstones().onlyStandingHolds()));
+    }
+
+    private static RunListing additionTo(RunListing own, RunListing claimed) {
+        Map<String, String> hashes = own.results().stream()
+                .collect(Collectors.toMap(SavedResult::name, SavedResult::sha256, (first, _) -> first));
+        boolean isOver = own.wholeStop().filter(RunListing.Stop::isConfirmed).isPresent();
+        List<SavedResult> more = claimed.confirmed().stream()
+                .filter(result ->
+                        !isOver && result.sha256().equals(hashes.getOrDefault(result.name(), result.sha256())))
+                .toList();
+        RunListing.Stop end = claimed.stop();
+        boolean mayEnd = end != null
+                && (own.stop() == null || !own.stop().isConfirmed())
+                && end.results()
+                        >= own.confirmed().stream()
+                                .map(SavedResult::name)
+                                .distinct()
+                                .count();
+        return new RunListing(
+                own.number() == RunListing.NO_NUMBER ? claimed.number() : own.number(),
+                own.identity(),
+                own.origin() == null ? claimed.origin() : null,
+                mayEnd ? end : null,
+                more,
+                List.of(),
+                own.lifecycle());
+    }
+
     /** Takes in what a witness has kept. A cancel adds no run that the disks lack. */
     void add(HoldsAndCancels more) {
         witnessed = witnessed.plus(more);
@@ -108,8 +156,23 @@ public final class DiskInventory {
                 .toList();
     }
 
+    /** A run that a worker has made up with one of these would take the real one along when it is deleted. */
+    private static Set<RunSerial> serialsOf(Stream<RunListing> runs) {
+        return runs.map(run -> run.lifecycle().serial())
+                .filter(RunSerial::isKnown)
+                .collect(Collectors.toSet());
+    }
+
     private Stream<RunListing> standing() {
-        return listed.stream().filter(run -> !tombstones.cover(run)).map(run -> witnessed.appliedTo(run.settled()));
+        Predicate<RunListing> isOnlyLabelled = run ->
+                run.origin() == null && run.stop() == null && run.confirmed().isEmpty();
+        Set<RunSerial> taken = serialsOf(listed.stream().filter(isOnlyLabelled.negate()));
+        return listed.stream()
+                .filter(run -> !tombstones.cover(run))
+                .filter(isOnlyLabelled
+                        .and(run -> taken.contains(run.lifecycle().serial()))
+                        .negate())
+                .map(run -> witnessed.appliedTo(run.settled()));
     }
 
     private Stream<SavedResult> lostResults() {

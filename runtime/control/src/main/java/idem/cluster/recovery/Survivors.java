@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -66,18 +67,21 @@ public record Survivors(
         List<String> unreadable = new ArrayList<>();
         Map<Address, Reply.Inventory> inventories = new LinkedHashMap<>();
         Set<Address> named = new LinkedHashSet<>(first);
+        Set<Address> workers = ConcurrentHashMap.newKeySet();
         for (int asked = 0; asked < named.size(); ) {
             Map<Address, CompletableFuture<Reply>> replies = new LinkedHashMap<>();
             named.stream()
                     .skip(asked)
                     .limit(AT_ONCE)
-                    .forEach(node -> replies.put(node, inventory(calls, node, patience.apply(node))));
+                    .forEach(node -> replies.put(node, inventory(calls, node, patience.apply(node), workers)));
             asked += replies.size();
             replies.forEach((node, reply) -> {
                 if (reply.join() instanceof Reply.Inventory(Reply.Whereabouts where, DiskContents contents, int parts)
                         && wanted.test(where)) {
                     generations.put(node, where.generation());
-                    findings.add(where.disk(), contents);
+                    if (!workers.contains(node)) {
+                        findings.add(where.disk(), contents);
+                    }
                     named.addAll(contents.nodes());
                     inventories.put(node, new Reply.Inventory(where, contents, parts));
                     contents.unreadable().forEach(file -> unreadable.add(file + " on " + node));
@@ -89,11 +93,17 @@ public record Survivors(
                 }
             });
         }
+        Map<Address, Reply.Inventory> ofServers = new LinkedHashMap<>(inventories);
+        ofServers.keySet().removeAll(workers);
+        findings.addWordOfWorkers(inventories.entrySet().stream()
+                .filter(disk -> workers.contains(disk.getKey()))
+                .map(disk -> disk.getValue().contents())
+                .toList());
         findings.add(witnessed);
         Set<String> unread =
-                new LinkedHashSet<>(readBack(calls, inventories, findings, disk -> findings.namedAmong(disk.copies())));
+                new LinkedHashSet<>(readBack(calls, ofServers, findings, disk -> findings.namedAmong(disk.copies())));
         List<BlobRef> unfound = findings.unfound();
-        unread.addAll(readBack(calls, inventories, findings, _ -> unfound));
+        unread.addAll(readBack(calls, ofServers, findings, _ -> unfound));
         unreadable.addAll(unread);
         long lastRun = inventories.values().stream()
                 .mapToLong(inventory -> inventory.contents().lastRun())
@@ -200,9 +210,11 @@ public record Survivors(
         return Collections.max(generations.values());
     }
 
-    /** A large disk takes long to read, so a quick question first finds out whether anyone is there. */
-    private static CompletableFuture<Reply> inventory(Calls calls, Address node, Duration patience) {
-        return calls.send(node, new Request.WhoLeads(), patience)
+    /** A large disk takes long to read, so a quick question first finds out whether anyone is there, and is among the {@code workers} by its certificate. */
+    private static CompletableFuture<Reply> inventory(
+            Calls calls, Address node, Duration patience, Set<Address> workers) {
+        return calls.isServer(node, patience)
+                .thenApply(isServer -> isServer || workers.add(node))
                 .thenCompose(_ -> calls.send(node, new Request.Inventory(null), READING_TIMEOUT)
                         .thenCompose(first -> withOtherParts((Reply.Inventory) first, calls, node))
                         .exceptionally(_ -> new Reply.Refused("its reading failed")))

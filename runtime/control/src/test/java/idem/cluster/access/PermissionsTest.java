@@ -68,7 +68,7 @@ class PermissionsTest {
                         SUBMIT,
                         request -> Permissions.neededFor(request instanceof Request.Since ? since : request)))
                 .containsExactlyInAnyOrderEntriesOf(table("""
-                READER WhoLeads WhyNoLeader Status ListRevoked Watch Trace Locate Unreachable Counters Inspect ReadLog
+                READER WhoLeads WhyNoLeader Status ListRevoked SignHolds Watch Trace Locate Unreachable Counters Inspect ReadLog
                 SUBMITTER Submit BeginCheck GiveUp WiringTwin SkipRuns Cancel Delete Archived AwaitArchive
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges Since
                 NODE PassOn JoinThrough SurveyNode ConfirmGroup AdmitOtherFoundings

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.store.ResultLabel;
 import idem.engine.ports.BlobRef;
@@ -25,6 +29,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +44,27 @@ class IndexExchangeTest {
     @Test
     void aSmallRunCostsNoMoreBytesBesideManyKeptRunsThanBesideFew() throws IOException {
         assertThat(bytesForASmallRunBeside(10_000)).isLessThan(bytesForASmallRunBeside(10) * 3 / 2);
+    }
+
+    @Test
+    void aWorkerWhoseTombstoneIsNotTakenStillCatchesUpAndIsNotSentThatRunAgain() throws IOException {
+        var index = new ResultIndex(folder.resolve("index"));
+        Ledger restored = ledgerOf(3);
+        var _ = new ModelLeader(index, restored).catchUp();
+        index.keepTombstones(
+                new Tombstones(new TreeMap<>(), Set.of("run1"), NumberRanges.EMPTY, Safeguards.NONE, Holds.NONE));
+        var _ = index.compact();
+        var leader = new ModelLeader(index, restored).apply(stoppedRun("later", 2));
+        leader.hearsAWorker = true;
+
+        for (int round = 0; round < 10; round++) {
+            var _ = leader.answerOnce();
+        }
+
+        assertThat(leader.ledger.runWithIdentity("run1")).isPresent();
+        assertThat(leader.answerOnce()).isEqualTo(IndexExchange.Lag.SMALL);
+        assertThat(index.isReconciled()).isTrue();
+        assertThat(index.names("later/1")).isTrue();
     }
 
     private long bytesForASmallRunBeside(int kept) throws IOException {

@@ -24,6 +24,7 @@ final class ModelLeader {
 
     Ledger ledger;
     long bytes;
+    boolean hearsAWorker;
 
     @Nullable
     IndexSummary report;
@@ -61,7 +62,7 @@ final class ModelLeader {
     }
 
     IndexExchange.Lag answerOnce() throws IOException {
-        Request.UpdateIndex request = exchange.request(0);
+        Request.UpdateIndex request = hearsAWorker ? exchange.request(0).onAWorkersWord(false) : exchange.request(0);
         if (!ledger.deletions().tombstones().include(request.tombstones())) {
             apply(new Entry.AddTombstones(request.tombstones()));
         }

@@ -10,6 +10,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Principal;
+import idem.cluster.transport.Signed;
 import idem.cluster.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,6 +45,11 @@ public final class AccessClient {
     public Set<String> revoked() {
         line.status();
         return transport.revocations().serials();
+    }
+
+    /** See {@link Request.SignHolds}. */
+    public Signed signHolds(Request.SignHolds request) {
+        return line.signHolds(request);
     }
 
     /** Lists the changes that any live server knows of, the latest last. */

@@ -16,6 +16,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Signed;
 import idem.engine.run.Phase;
 import java.io.IOException;
 import java.time.Duration;
@@ -260,7 +261,7 @@ final class LeaderClient {
         AwakeDeadline endOfRecovery = null;
         while (true) {
             try {
-                return outside == null ? ask.get() : outside.vouchFor(ask);
+                return outside == null ? ask.get() : outside.vouchFor(ask, this::signHolds);
             } catch (StaleClusterException stale) {
                 if (endOfRecovery == null || !stale.isFence()) {
                     // The leader then suspends deletions, since the later state may have had a hold.
@@ -280,6 +281,10 @@ final class LeaderClient {
                 pause(Timeouts.SLOW_ANSWER);
             }
         }
+    }
+
+    Signed signHolds(Request.SignHolds request) {
+        return ask(request, Reply.SignedHolds.class).holds();
     }
 
     private Reply awaitAnswer(Request request, Class<? extends Reply> expected) {

@@ -345,6 +345,9 @@ public final class ClusterMember implements AutoCloseable {
             if (store == null) {
                 store = new BlobStore(
                         machine.openVolume(), machine.index(), self.disk(), transport, membership.directory(), storing);
+                if (who.worker()) {
+                    store.markAsWorkers();
+                }
             }
             disk = self.disk();
             Hosts old = hosts;

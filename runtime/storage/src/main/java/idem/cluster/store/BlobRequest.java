@@ -17,6 +17,11 @@ public sealed interface BlobRequest {
         return Disks.REQUESTS.decode(body).request();
     }
 
+    /** Says whether it changes what a disk keeps on the leader's word alone, so that a server takes it from no worker. */
+    default boolean isLeadersOrder() {
+        return this instanceof Confirm || this instanceof Collect || this instanceof Trim;
+    }
+
     /** Names the disk that is meant, since another may have taken its address. */
     record Addressed(int disk, BlobRequest request) {}
 

@@ -71,6 +71,11 @@ public final class BlobStore implements AutoCloseable {
         return freeBytes < HEADROOM_BYTES + BlobRequest.PIECE_BYTES;
     }
 
+    /** Says that the disk holds only what can be computed again, so that the leader's orders may reach it by way of workers. */
+    public void markAsWorkers() {
+        service.markAsWorkers();
+    }
+
     public Blobs forRun(long run) {
         return runs.computeIfAbsent(run, RunBlobs::new);
     }

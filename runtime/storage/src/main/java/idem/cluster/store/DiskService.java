@@ -5,6 +5,7 @@ import idem.cluster.time.Tasks;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Peer;
+import idem.cluster.transport.RequestFailedException;
 import idem.cluster.transport.RequestHandler;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
@@ -59,6 +60,8 @@ final class DiskService implements RequestHandler {
     /** When it last failed to store a blob, unless it has stored one since. */
     private volatile @Nullable Long refusedNs;
 
+    private volatile boolean isWorkers;
+
     DiskService(int id, Volume volume, ResultNames names, Disks disks, BroadcastTree spread, Operations operations) {
         this.id = id;
         this.volume = volume;
@@ -86,6 +89,10 @@ final class DiskService implements RequestHandler {
         return sinceNs != null && disks.loop().nanoTime() - sinceNs < REFUSAL_COUNTS.toNanos();
     }
 
+    void markAsWorkers() {
+        isWorkers = true;
+    }
+
     void retainCheckpoints(long run, Retention retention) {
         var _ = change(() -> volume.retainCheckpoints(run, retention));
     }
@@ -104,6 +111,10 @@ final class DiskService implements RequestHandler {
 
     /** May block on the disk. */
     private CompletableFuture<BlobAnswer> serve(Peer from, BlobRequest request) {
+        if (request.isLeadersOrder() && !from.principal().mayLead() && !isWorkers) {
+            return CompletableFuture.failedFuture(
+                    new RequestFailedException("only a server may have this disk delete or confirm blobs"));
+        }
         return switch (request) {
             case BlobRequest.Write write -> write(write, from.principal().isNode());
             case BlobRequest.Read(String sha256, int size, int offset, int mostBytes) ->

@@ -100,21 +100,37 @@ final class Disks {
 
     /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */
     CompletableFuture<BlobAnswer> ask(Disk disk, BlobRequest request, Duration timeout) {
-        RecordCodec.Parts body = REQUESTS.encodeInParts(new BlobRequest.Addressed(disk.id(), request));
-        return transport
-                .request(disk.address(), Service.BLOBS, request.getClass(), body.head(), body.rest(), timeout)
-                .thenApply(ANSWERS::decode)
-                .handle((answer, error) -> {
-                    if (error != null) {
-                        shun(disk);
-                        return new BlobAnswer.Silence();
-                    }
-                    answeredNs.put(disk.id(), loop.nanoTime());
-                    if (request instanceof BlobRequest.Write && answer instanceof BlobAnswer.Done) {
-                        piecesStored.incrementAndGet();
-                    }
-                    return answer;
-                });
+        return send(disk, request, timeout).thenApply(ANSWERS::decode).handle((answer, error) -> {
+            if (error != null) {
+                shun(disk);
+                return new BlobAnswer.Silence();
+            }
+            answeredNs.put(disk.id(), loop.nanoTime());
+            if (request instanceof BlobRequest.Write && answer instanceof BlobAnswer.Done) {
+                piecesStored.incrementAndGet();
+            }
+            return answer;
+        });
+    }
+
+    private CompletableFuture<byte[]> send(Disk disk, BlobRequest request, Duration timeout) {
+        var addressed = new BlobRequest.Addressed(disk.id(), request);
+        if (needsServer(disk, request)) {
+            return transport.requestOfServer(
+                    disk.address(), Service.BLOBS, request.getClass(), REQUESTS.encode(addressed), timeout);
+        }
+        RecordCodec.Parts body = REQUESTS.encodeInParts(addressed);
+        return transport.request(disk.address(), Service.BLOBS, request.getClass(), body.head(), body.rest(), timeout);
+    }
+
+    /** Results are called saved, and copies are dropped, on the answers to the first two. So those don't depend on the directory, which gossip fills. */
+    private boolean needsServer(Disk disk, BlobRequest request) {
+        return switch (request) {
+            case BlobRequest.Hold hold -> hold.readWithinMs() != Holders.ONLY_LOOK.toMillis();
+            case BlobRequest.Confirm _ -> true;
+            case BlobRequest.Survey _, BlobRequest.Collect _, BlobRequest.Trim _ -> !policy().isWorker(disk.id());
+            default -> false;
+        };
     }
 
     long piecesStored() {

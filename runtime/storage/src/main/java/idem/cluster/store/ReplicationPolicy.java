@@ -186,6 +186,12 @@ public final class ReplicationPolicy {
                         .allMatch(site -> site.server() || site.disk().address().isAttached());
     }
 
+    /** Says whether a disk is known to be a worker's. */
+    boolean isWorker(int disk) {
+        Site site = sites.get(disk);
+        return site != null && !site.server();
+    }
+
     /** Returns what must hold a fallback's layer, for it to outlive every worker and any one server or zone. */
     public CopyRule securedFallback() {
         return securedFallback;

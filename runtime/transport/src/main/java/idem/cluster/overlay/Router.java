@@ -183,8 +183,13 @@ public final class Router {
             reportLoss(source, pair);
             wake();
         }
+        Principal sender = frame.viaWorker() ? Principal.ROUTED : Principal.ROUTED_BY_SERVERS;
+        // A worker could otherwise ask in another's name, and have the answer taken for that to another request.
         handlers.take(
-                new Peer(source, envelope.life(), Principal.ROUTED), frame, pair.calls(), reply -> send(pair, reply));
+                new Peer(source, envelope.life(), sender),
+                frame,
+                pair.calls(),
+                reply -> send(pair, reply.cameFrom(sender)));
     }
 
     /** Sends copies of the frames that are stuck on their way to {@code hop} round that connection. */

@@ -48,6 +48,15 @@ final class Authenticator {
         return credentials != null;
     }
 
+    Principal principal() {
+        Tls now = tls;
+        return now == null ? Principal.OWNER : now.own().principal();
+    }
+
+    Optional<Signatures> signatures() {
+        return Optional.ofNullable(tls).map(now -> new Signatures(now.own()));
+    }
+
     Revocations revocations() {
         return revocations;
     }

@@ -17,4 +17,24 @@ public record Call(
         @Nullable SharedBytes rest,
         boolean needsServer,
         CompletableFuture<byte[]> answer,
-        Runnable onAnswer) {}
+        Runnable onAnswer) {
+    /** Returns a first try that ends as this call does, and ends this call too, unless a worker has had a hand in its answer. */
+    Call orIfNoServerAnswers(Runnable secondTry) {
+        var first = new CompletableFuture<byte[]>();
+        var _ = first.whenComplete((reply, failure) -> {
+            if (failure == null) {
+                answer.complete(reply);
+            } else if (NoServerException.caused(failure)) {
+                secondTry.run();
+            } else {
+                answer.completeExceptionally(failure);
+            }
+        });
+        var _ = answer.whenComplete((_, failure) -> {
+            if (failure != null) {
+                first.completeExceptionally(failure);
+            }
+        });
+        return new Call(service, body, rest, needsServer, first, onAnswer);
+    }
+}

@@ -251,6 +251,11 @@ public record ClusterConfig(
         return credentials == null ? Principal.OWNER : credentials.read().principal();
     }
 
+    /** Returns nothing without TLS, where whoever can use the cluster is its owner. */
+    public Optional<Signatures> signatures() throws IOException {
+        return credentials == null ? Optional.empty() : Optional.of(new Signatures(credentials.read()));
+    }
+
     public Credentials requireCredentials() throws BadSetupException {
         if (credentials == null) {
             throw new BadSetupException("this cluster is confined to loopback, and has no certificates or roles;"

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The last three numbers are a message's {@link Label}. In a request and in its answer, the tag is the call's number.
  * Only a routed frame has stops, and an {@link Envelope}. A sender may share the {@code rest} of its body, and may then send the
  * frame only once. The receiver gets one array.
+ *
+ * @param viaWorker whether a node with a worker's certificate has written it or passed it on, or the request that it answers. The next node
+ *     marks it so, in a bit beside the number of stops.
  */
 public record Frame(
         Kind kind,
@@ -27,8 +30,10 @@ public record Frame(
         byte[] body,
         @Nullable Envelope envelope,
         Linger linger,
-        @Nullable SharedBytes rest) {
+        @Nullable SharedBytes rest,
+        boolean viaWorker) {
     static final int HEADER_BYTES = 24;
+    static final int VIA_WORKER = 0x40;
     static final int LONGEST_HEADER_BYTES = HEADER_BYTES + Envelope.bytesFor(Envelope.MOST_STOPS);
 
     private static final byte[] NOTHING = {};
@@ -55,6 +60,17 @@ public record Frame(
         WARNING
     }
 
+    public Frame(
+            Kind kind,
+            Service service,
+            Label label,
+            byte[] body,
+            @Nullable Envelope envelope,
+            Linger linger,
+            @Nullable SharedBytes rest) {
+        this(kind, service, label, body, envelope, linger, rest, false);
+    }
+
     public Frame(Kind kind, Service service, Label label, byte[] body) {
         this(kind, service, label, body, null, Linger.NONE, null);
     }
@@ -72,19 +88,24 @@ public record Frame(
     }
 
     public Frame in(Envelope wrapping) {
-        return new Frame(kind, service, label, body, wrapping, linger, rest);
+        return new Frame(kind, service, label, body, wrapping, linger, rest, viaWorker);
     }
 
     public Frame lingering(Linger wait) {
-        return new Frame(kind, service, label, body, envelope, wait, rest);
+        return new Frame(kind, service, label, body, envelope, wait, rest, viaWorker);
+    }
+
+    /** Marks it as {@link #viaWorker}, unless it has come from one that {@link Principal#mayLead}. */
+    public Frame cameFrom(Principal last) {
+        return last.mayLead() ? this : new Frame(kind, service, label, body, envelope, linger, rest, true);
     }
 
     Frame withBody(byte[] other) {
-        return new Frame(kind, service, label, other, envelope, linger, rest);
+        return new Frame(kind, service, label, other, envelope, linger, rest, viaWorker);
     }
 
     Frame followedBy(@Nullable SharedBytes more) {
-        return new Frame(kind, service, label, body, envelope, linger, more);
+        return new Frame(kind, service, label, body, envelope, linger, more, viaWorker);
     }
 
     /** Returns a frame that may be sent besides this one, and must otherwise be released. */
@@ -100,7 +121,9 @@ public record Frame(
 
     /** Returns the frame as its receiver gets it. */
     public Frame whole() {
-        return rest == null ? this : new Frame(kind, service, label, rest.copyAfter(body), envelope, linger, null);
+        return rest == null
+                ? this
+                : new Frame(kind, service, label, rest.copyAfter(body), envelope, linger, null, viaWorker);
     }
 
     public int bodyBytes() {
@@ -146,7 +169,7 @@ public record Frame(
         out.writeInt(bodyBytes())
                 .writeByte(kind.ordinal())
                 .writeByte(service.ordinal())
-                .writeByte(stops())
+                .writeByte(stops() | (viaWorker ? VIA_WORKER : 0))
                 .writeByte(linger.shift());
         out.writeLong(label.run()).writeInt(label.fromNode()).writeInt(label.toNode());
         if (envelope != null) {

@@ -73,7 +73,7 @@ final class FrameReader {
     }
 
     private int stops() throws ProtocolException {
-        int stops = header.get(STOPS_OFFSET);
+        int stops = header.get(STOPS_OFFSET) & ~Frame.VIA_WORKER;
         if (stops < 0 || stops == 1 || stops > Envelope.MOST_STOPS) {
             throw new ProtocolException("a frame is malformed");
         }
@@ -85,7 +85,8 @@ final class FrameReader {
         length = header.getInt();
         int kind = Byte.toUnsignedInt(header.get());
         int service = Byte.toUnsignedInt(header.get());
-        int stops = header.get();
+        int stops = stops();
+        boolean viaWorker = (header.get() & Frame.VIA_WORKER) != 0;
         int linger = Byte.toUnsignedInt(header.get());
         Label label = new Label(header.getLong(), header.getInt(), header.getInt());
         Envelope envelope = stops == 0 ? null : Envelope.read(header, stops);
@@ -119,6 +120,13 @@ final class FrameReader {
             throw new ProtocolException("a frame is over the limit of " + maxBodyBytes + " bytes");
         }
         return new Frame(
-                KINDS[kind], SERVICES[service], label, new byte[roomFor(0)], envelope, new Linger(linger), null);
+                KINDS[kind],
+                SERVICES[service],
+                label,
+                new byte[roomFor(0)],
+                envelope,
+                new Linger(linger),
+                null,
+                viaWorker);
     }
 }

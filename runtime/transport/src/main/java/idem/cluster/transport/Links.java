@@ -47,6 +47,16 @@ public interface Links extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** Returns whom this end's certificate names. */
+    default Principal principal() {
+        return Principal.OWNER;
+    }
+
+    /** Returns nothing without TLS. */
+    default Optional<Signatures> signatures() {
+        return Optional.empty();
+    }
+
     /** Names the receiver, once, before there is any connection. */
     void deliverTo(Receiver receiver);
 

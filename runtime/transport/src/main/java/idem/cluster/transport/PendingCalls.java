@@ -56,9 +56,7 @@ public final class PendingCalls {
         }
         call.onAnswer().run();
         if (call.needsServer() && !from.mayLead()) {
-            call.answer()
-                    .completeExceptionally(new RequestFailedException(
-                            from.name() + " has a worker's certificate, and can't answer for the control group"));
+            call.answer().completeExceptionally(new NoServerException(from));
         } else if (frame.kind() == Frame.Kind.REPLY) {
             call.answer().complete(frame.body());
         } else {

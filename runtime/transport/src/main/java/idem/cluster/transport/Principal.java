@@ -28,8 +28,12 @@ public record Principal(String name, Role role, String serial, Instant expiry, L
     /** Holds the folder that {@code idem cluster init} wrote. It can issue any certificate, so no role could confine it. */
     public static final Principal OWNER = new Principal("owner", Role.NODE, "", Instant.MAX, ALL_PLACES);
 
-    /** Has sent a routed frame. Any node on the way could have written that, so it counts for no more than a worker's. */
+    /** Has sent a routed frame that is {@link Frame#viaWorker}. Any node on the way could have written that. */
     public static final Principal ROUTED = new Principal("an unknown node", Role.WORKER, "", Instant.MAX, List.of());
+
+    /** Has sent a routed frame that only servers have handled. It {@link #mayLead}, but may ask only what follows the grid. */
+    public static final Principal ROUTED_BY_SERVERS =
+            new Principal("an unknown server", Role.WORKER, "", Instant.MAX, List.of());
 
     public static final Pattern SERIAL = Pattern.compile("[0-9a-f]{16}");
 
@@ -77,7 +81,7 @@ public record Principal(String name, Role role, String serial, Instant expiry, L
 
     /** Says whether its holder may be a node that votes, and so is believed about the ledger, recoveries and revocations. */
     public boolean mayLead() {
-        return role == Role.NODE;
+        return role == Role.NODE || equals(ROUTED_BY_SERVERS);
     }
 
     /** Names the certificate in a message. */

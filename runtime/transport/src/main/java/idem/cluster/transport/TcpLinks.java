@@ -153,6 +153,16 @@ final class TcpLinks implements Links {
         return authenticator.rejection();
     }
 
+    @Override
+    public Principal principal() {
+        return authenticator.principal();
+    }
+
+    @Override
+    public Optional<Signatures> signatures() {
+        return authenticator.signatures();
+    }
+
     Authenticator authenticator() {
         return authenticator;
     }

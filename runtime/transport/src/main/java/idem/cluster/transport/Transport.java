@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,6 +42,8 @@ public final class Transport implements AutoCloseable {
     private final RoundTrips roundTrips;
     private final LastHeard lastHeard;
     private final RaftRelays raftRelays = new RaftRelays();
+    /** The peers whose routed answers have come by way of a worker. Each is called directly where that matters, until such a call fails. */
+    private final Set<Address> behindWorkers = ConcurrentHashMap.newKeySet();
     /** Null at a client, which reaches every node directly. */
     private final @Nullable Router router;
 
@@ -195,6 +198,11 @@ public final class Transport implements AutoCloseable {
         return links.rejection();
     }
 
+    /** See {@link Links#signatures}. */
+    public Optional<Signatures> signatures() {
+        return links.signatures();
+    }
+
     public Revocations revocations() {
         return links.revocations();
     }
@@ -273,12 +281,14 @@ public final class Transport implements AutoCloseable {
     }
 
     /**
-     * Sends a request that fails unless its answer comes with a certificate that {@link Principal#mayLead}. An answer that follows the grid
-     * has no certificate, and is taken as it is.
+     * Sends a request that fails unless its answer comes with a certificate that {@link Principal#mayLead}. If its path in the grid has a
+     * worker's certificate on it, it is sent again on a connection of its own. A worker takes a routed answer as it is, since nobody relies on its word.
      */
     public CompletableFuture<byte[]> requestOfServer(
             Address to, Service service, Object kind, byte[] body, Duration timeout) {
-        return request(to, service, kind, body, null, router == null || !service.isRouted(), timeout);
+        boolean isRouted = router != null && service.isRouted();
+        return request(
+                to, service, kind, body, null, !isRouted || links.principal().mayLead(), timeout);
     }
 
     private CompletableFuture<byte[]> request(
@@ -302,12 +312,26 @@ public final class Transport implements AutoCloseable {
                     var _ = error == null ? answer.complete(reply) : answer.completeExceptionally(error);
                 });
             });
-        } else if (router != null && service.isRouted()) {
-            router.call(to, call);
-        } else {
+        } else if (router == null || !service.isRouted()) {
             links.call(new Route(to, service.lane()), call);
+        } else if (!needsServer) {
+            router.call(to, call);
+        } else if (behindWorkers.contains(to)) {
+            callPastWorkers(to, call);
+        } else {
+            router.call(to, call.orIfNoServerAnswers(() -> callPastWorkers(to, call)));
         }
         return loop.limit(answer, timeout.plus(roundTrips.allowance(to, kind)));
+    }
+
+    private void callPastWorkers(Address to, Call call) {
+        behindWorkers.add(to);
+        var _ = call.answer().whenComplete((_, failure) -> {
+            if (failure != null) {
+                behindWorkers.remove(to);
+            }
+        });
+        links.call(new Route(to, call.service().lane()), call);
     }
 
     public RoundTrips roundTrips() {
@@ -361,7 +385,8 @@ public final class Transport implements AutoCloseable {
                 Optional.ofNullable(from.address()).ifPresent(lastHeard::heard);
                 handlers.take(from, frame, calls, back);
             } else {
-                Objects.requireNonNull(router).receive(Objects.requireNonNull(from.address()), frame, envelope);
+                Objects.requireNonNull(router)
+                        .receive(Objects.requireNonNull(from.address()), frame.cameFrom(from.principal()), envelope);
             }
         }
 

@@ -36,7 +36,8 @@ class RoutingTest {
             for (int i = 0; i < bodies.size(); i++) {
                 Ends.Heard heard = mesh.node(6).next();
                 Peer sender = mesh.node(3).transport().self();
-                assertThat(heard.from()).isEqualTo(new Peer(sender.address(), sender.life(), Principal.ROUTED));
+                assertThat(heard.from())
+                        .isEqualTo(new Peer(sender.address(), sender.life(), Principal.ROUTED_BY_SERVERS));
                 assertThat(heard.label().fromNode()).isEqualTo(i);
                 assertThat(heard.body()).isEqualTo(bodies.get(i));
             }

@@ -57,7 +57,7 @@ class TransportTest {
             Ends.Heard heard = b.next();
             assertThat(heard.label()).isEqualTo(new Label(7, i, 0));
             Peer sender = a.transport().self();
-            assertThat(heard.from()).isEqualTo(new Peer(sender.address(), sender.life(), Principal.ROUTED));
+            assertThat(heard.from()).isEqualTo(new Peer(sender.address(), sender.life(), Principal.ROUTED_BY_SERVERS));
             assertThat(Arrays.equals(heard.body(), bodies.get(i))).isTrue();
         }
     }

@@ -4,17 +4,21 @@ import idem.cluster.client.StaleClusterException;
 import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Secrets;
 import idem.cluster.transport.Sha256;
+import idem.cluster.transport.Signed;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a mark of the latest ledger that any client has been answered from, and refuses a cluster whose history lacks it. A mark is the name of an
@@ -25,6 +29,7 @@ import java.util.regex.Pattern;
  * witness/CLUSTER/label-ID                   by which the cluster's archive is known, wherever it is mounted
  * witness/CLUSTER/replaced-ID                shows that the cluster may since have been given another archive, or none
  * witness/CLUSTER/holds-…                    see {@link WitnessedHolds}
+ * witness/CLUSTER/signed-…                   see {@link SignedHolds}
  * </pre>
  */
 public final class ArchiveWitness {
@@ -44,10 +49,13 @@ public final class ArchiveWitness {
     private final String folder;
     private final Safeguards.Setting setting;
     private final WitnessedHolds holds;
+    private final ClusterConfig cluster;
+    private @Nullable SignedHolds signed;
 
     /** The {@code setting} is that by which the cluster knows this archive, if it does. */
     public ArchiveWitness(ObjectStore store, ClusterConfig cluster, Safeguards.Setting setting) {
         this.store = store;
+        this.cluster = cluster;
         this.folder = "witness/" + nameOf(cluster) + "/";
         this.setting = setting;
         this.holds = new WitnessedHolds(store, folder);
@@ -78,7 +86,8 @@ public final class ArchiveWitness {
     }
 
     /** The marks are read first, so a cluster that is sound is never behind them. */
-    public ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException {
+    public ClusterStatus vouchFor(Supplier<ClusterStatus> ask, Function<Request.SignHolds, Signed> leader)
+            throws IOException {
         while (true) {
             List<ObjectStore.Item> items = items();
             List<Mark> marks = marksAmong(items);
@@ -101,7 +110,12 @@ public final class ArchiveWitness {
             replace(marks, recoveries, status);
             // A recovery fences first, and then reads the holds. So it has those that were written before a listing
             // with no new fence.
-            if (holds.include(items, status) || (holds.keep(items, status) && recoveriesIn(marks()) == recoveries)) {
+            SignedHolds sealed = signedHolds();
+            if (sealed == null ? holds.include(items, status) : sealed.include(items, status)) {
+                return status;
+            }
+            boolean isKept = sealed == null ? holds.keep(items, status) : sealed.keep(items, status, leader);
+            if (isKept && recoveriesIn(marks()) == recoveries) {
                 return status;
             }
         }
@@ -137,11 +151,14 @@ public final class ArchiveWitness {
         return store.find(replacedKey()).isPresent();
     }
 
-    /** Returns all those that any client has been told of, but for those in a damaged object, whose key it gives to {@code onDamage}. */
-    public HoldsAndCancels holdsAndCancels(Consumer<String> onDamage) throws IOException {
+    /** Returns all those that any client has been told of, and tells {@code onDoubt} in words what it leaves out. See {@link SignedHolds#read}. */
+    public HoldsAndCancels holdsAndCancels(boolean disksExpectSigned, Consumer<String> onDoubt) throws IOException {
+        SignedHolds sealed = signedHolds();
         Optional<HoldsAndCancels> found = Optional.empty();
         while (found.isEmpty()) {
-            found = holds.read(items(), onDamage);
+            found = sealed == null
+                    ? holds.read(items(), key -> onDoubt.accept(key + " is damaged"))
+                    : sealed.read(items(), disksExpectSigned, onDoubt);
         }
         return found.get();
     }
@@ -157,10 +174,19 @@ public final class ArchiveWitness {
                 new Mark(recoveries, status.version(), status.leaderHistory().latestNonce());
         if (!marks.contains(latest)) {
             store.put(folder + latest, "");
-            for (Mark old : marks) {
-                store.delete(folder + old);
-            }
+            SealedObjects.dropOutdated(
+                    store, marks.stream().map(old -> folder + old).toList());
         }
+    }
+
+    /** Returns null without TLS. */
+    private synchronized @Nullable SignedHolds signedHolds() throws IOException {
+        if (signed == null) {
+            signed = cluster.signatures()
+                    .map(keys -> new SignedHolds(holds, keys))
+                    .orElse(null);
+        }
+        return signed;
     }
 
     private List<Mark> marks() throws IOException {

@@ -5,6 +5,7 @@ import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
 import idem.cli.connection.ClusterSafeguards;
 import idem.cluster.ledger.HoldsAndCancels;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.Safeguards.Setting;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.recovery.RecoveryWitness;
@@ -23,13 +24,15 @@ final class ArchiveInRecovery implements RecoveryWitness {
 
     private final ClusterSafeguards safeguards;
     private final Setting found;
+    private final boolean expectsSigned;
     private final PrintWriter err;
     private boolean holdsAreRead;
 
-    /** @param found the latest setting of the archive that any surviving disk has */
-    ArchiveInRecovery(ClusterSafeguards safeguards, Setting found, PrintWriter err) {
+    /** @param found the latest that any surviving disk has */
+    ArchiveInRecovery(ClusterSafeguards safeguards, Safeguards found, PrintWriter err) {
         this.safeguards = safeguards;
-        this.found = found;
+        this.found = found.archive();
+        this.expectsSigned = found.signsHolds();
         this.err = err;
     }
 
@@ -63,8 +66,10 @@ final class ArchiveInRecovery implements RecoveryWitness {
         List<HoldsAndCancels> parts = new ArrayList<>();
         holdsAreRead = withEach(
                 found,
-                witness -> parts.add(witness.holdsAndCancels(key -> Errors.warn(
-                        err, "the archive's " + key + " is damaged, so repeat any hold or cancel that is missing"))),
+                witness -> parts.add(witness.holdsAndCancels(
+                        expectsSigned,
+                        doubt -> Errors.warn(
+                                err, "the archive's " + doubt + ", so repeat any hold or cancel that is missing"))),
                 "the archive's holds and cancels were not read, and it does not know of this recovery, so recover again once it can be reached");
         if (holdsAreRead) {
             var _ = withEach(

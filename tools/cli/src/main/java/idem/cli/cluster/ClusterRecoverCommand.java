@@ -95,9 +95,7 @@ final class ClusterRecoverCommand extends Subcommand {
                     refuseIfAnyAnswers(recovery.survivors().nodes());
                 }
                 var archive = new ArchiveInRecovery(
-                        cluster.safeguards(),
-                        recovery.survivors().tombstones().safeguards().archive(),
-                        stderr());
+                        cluster.safeguards(), recovery.survivors().tombstones().safeguards(), stderr());
                 recovery.consult(archive);
                 recovery.recall(cluster.rememberedHolds().read());
                 recovery.countAsDestroyed(gone);

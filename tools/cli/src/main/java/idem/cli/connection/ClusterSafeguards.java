@@ -11,8 +11,10 @@ import idem.cluster.client.Witness;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.Safeguards.Setting;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Role;
+import idem.cluster.transport.Signed;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +67,10 @@ public final class ClusterSafeguards implements Witness {
     }
 
     @Override
-    public ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException {
+    public ClusterStatus vouchFor(Supplier<ClusterStatus> ask, Function<Request.SignHolds, Signed> leader)
+            throws IOException {
         try {
-            return vouched(ask);
+            return vouched(ask, leader);
         } catch (IOException | CommandException e) {
             // By the next try, an operator may have replaced the archive.
             choice = null;
@@ -100,7 +104,8 @@ public final class ClusterSafeguards implements Witness {
 
     private void consult(String place, Setting setting, ClusterClient unvouched) {
         try {
-            var _ = new ArchiveWitness(ObjectStore.at(place), config, setting).vouchFor(unvouched::status);
+            var _ = new ArchiveWitness(ObjectStore.at(place), config, setting)
+                    .vouchFor(unvouched::status, unvouched.access()::signHolds);
         } catch (IOException | CommandException unusable) {
             Errors.warn(
                     err, "the cluster was not checked against the archive " + place + ": " + Errors.describe(unusable));
@@ -111,12 +116,13 @@ public final class ClusterSafeguards implements Witness {
         return !ObjectStore.isS3(place) && !Path.of(place).isAbsolute();
     }
 
-    private ClusterStatus vouched(Supplier<ClusterStatus> ask) throws IOException {
+    private ClusterStatus vouched(Supplier<ClusterStatus> ask, Function<Request.SignHolds, Signed> leader)
+            throws IOException {
         while (true) {
             Optional<Choice> used = Optional.ofNullable(choice);
             ClusterStatus status = null;
             for (ArchiveWitness witness : used.map(Choice::witnesses).orElse(List.of())) {
-                status = witness.vouchFor(ask);
+                status = witness.vouchFor(ask, leader);
             }
             status = Objects.requireNonNullElseGet(status, ask);
             Choice due = choiceFor(status);

@@ -140,6 +140,7 @@ public final class RecoveryHandler {
                     Request.Safeguard _,
                     Request.AwaitArchive _,
                     Request.Status _,
+                    Request.SignHolds _,
                     Request.ConfirmGroup _,
                     Request.Locate _,
                     Request.Unreachable _,
