@@ -133,6 +133,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [restores-and-fences](restores-and-fences.md): why a recovery must fence the old group, suspends deletions, and takes holds and cancels from the witness.
 - [review-of-restores-and-fences](review-of-restores-and-fences.md): five gaps that an independent review found in those guards, and what held.
 - [workers-certificates](workers-certificates.md): six ways round a role for workers, and what a worker's key can still do.
+- [a-workers-word](a-workers-word.md): how a server knows that no worker has handled a routed frame, without signing it.
+- [signed-holds](signed-holds.md): why the leader signs the witness's holds and cancels, and how an earlier witness is still believed.
 - [the-known-losses](the-known-losses.md): each way to lose saved data that the manual had admitted, and what became of it.
 - [clients-remember](clients-remember.md): how a client notices that a whole cluster has gone back, and how a recovery tells it to go on.
 - [founding-permit](founding-permit.md): why `--found` counts for an hour.

@@ -381,6 +381,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [queued-arrays-take-twice-their-size](queued-arrays-take-twice-their-size.md): Queued arrays took twice their size, and spills hid that.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
+- [reader-can-alter-the-witness](reader-can-alter-the-witness.md): A reader could forge a release or a cancel in the witness.
+- [reader-suspends-deletions](reader-suspends-deletions.md): Any reader can suspend deletions.
 - [readers-download-fails-without-a-leader](readers-download-fails-without-a-leader.md): A reader's download went on after an outage, and still failed for a few results.
 - [records-are-written-without-their-accessors](records-are-written-without-their-accessors.md): Records were written without their accessors.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
@@ -467,6 +469,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restore-from-before-a-change-of-archive-loses-holds](restore-from-before-a-change-of-archive-loses-holds.md): After a restore from before a change of archives, the messages went in a circle, and the way out lost the holds.
+- [restore-voids-a-revocation](restore-voids-a-revocation.md): A restore of every folder undoes a revocation.
 - [restored-cluster-serves-a-new-client](restored-cluster-serves-a-new-client.md): Machines that are restored whole serve their older state to a client with no record.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
 - [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.
@@ -677,5 +680,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
+- [worker-key-forges-and-destroys](worker-key-forges-and-destroys.md): A worker's key could destroy saved runs.
 - [wrong-base-stays-usable](wrong-base-stays-usable.md): A run that `verify` had found wrong could still be reused.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.

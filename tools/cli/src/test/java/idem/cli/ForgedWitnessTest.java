@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cli.archive.ArchiveWitness;
 import idem.cli.archive.ObjectStore;
 import idem.cluster.client.ClusterClient;
@@ -152,6 +153,55 @@ class ForgedWitnessTest extends ArchivedClusterFixture {
         idem(0, "hold", 1, "--release");
         assertThat(mark).doesNotExist();
         assertThat(signed()).hasSize(1);
+    }
+
+    @Test
+    @OpenBug(name = "reader-can-spoil-the-witness", symptom = "the holds after the recovery")
+    void aHoldOutlastsAReaderThatDeletesItsRecord() throws IOException {
+        foundWithRoles();
+        idem(0, "submit", "hello");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "hold", 1, "--reason=audit");
+        restore();
+        deleteTheSigned();
+
+        assertThat(idem(0, "cluster", "recover")).contains("no signed record");
+
+        assertThat(idem(0, "retention")).as("the holds after the recovery").contains("run 1 is held (audit)");
+    }
+
+    @Test
+    @OpenBug(name = "reader-can-spoil-the-witness", symptom = "a command after the false position")
+    void aPositionThatAReaderMakesUpStopsNoCommand() throws IOException {
+        foundWithRoles();
+        idem(0, "status");
+        Files.createFile(witness().resolve("0-999999-1"));
+
+        assertThat(Invocation.of("runs", "--cluster=" + cluster()).exitCode())
+                .as("a command after the false position")
+                .isZero();
+    }
+
+    @Test
+    @OpenBug(name = "restore-voids-a-revocation", symptom = "the revoked reader's command")
+    void aRevocationOutlastsARestoreOfEveryFolder() throws IOException {
+        foundWithRoles();
+        Path operator = folder.resolve("otto");
+        var _ = Authority.in(cluster()).issue("otto", Role.OPERATOR, Duration.ofDays(1), operator);
+        idem(0, "status");
+        backUp();
+        start(0, 1, 2);
+        String serial = ClusterConfig.load(reader()).principal().serial();
+        assertThat(Invocation.of("cluster", "revoke", serial, "--cluster=" + operator)
+                        .exitCode())
+                .isZero();
+        restore();
+        idem(0, "cluster", "recover");
+
+        assertThat(Invocation.of("runs", "--cluster=" + reader()).exitCode())
+                .as("the revoked reader's command")
+                .isNotZero();
     }
 
     private record AddOnlyStore(ObjectStore all) implements ObjectStore {

@@ -14,6 +14,7 @@ import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.IndexSummary;
+import idem.cluster.store.DurableFiles;
 import idem.cluster.store.ResultLabel;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
@@ -48,7 +49,7 @@ class IndexExchangeTest {
 
     @Test
     void aWorkerWhoseTombstoneIsNotTakenStillCatchesUpAndIsNotSentThatRunAgain() throws IOException {
-        var index = new ResultIndex(folder.resolve("index"));
+        var index = ResultIndex.open(folder.resolve("index"), new DurableFiles(folder.resolve("blobs")));
         Ledger restored = ledgerOf(3);
         var _ = new ModelLeader(index, restored).catchUp();
         index.keepTombstones(

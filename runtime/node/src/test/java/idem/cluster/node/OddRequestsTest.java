@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -128,6 +130,21 @@ class OddRequestsTest {
         assertThat(List.of(new Request.Inventory(), new Request.EndRecovery(), new Request.Leave(record.who())))
                 .allMatch(request -> ask(Role.OPERATOR, request) instanceof Reply.Refused);
         assertThat(askDisk(Role.OPERATOR, new BlobRequest.Survey(""))).isEqualTo(new BlobAnswer.Silence());
+    }
+
+    @Test
+    @OpenBug(name = "reader-suspends-deletions", symptom = "whether deletions are suspended")
+    void aStateThatAReaderMakesUpSuspendsNoDeletions() {
+        var madeUp = new LedgerPosition(0, 1, Long.MAX_VALUE);
+
+        assertThat(ask(Role.READER, new Request.Since(List.of(madeUp), new Request.Status())))
+                .isEqualTo(new Reply.Behind());
+
+        // This entry comes after any that the reader has caused.
+        owner.hold(ownersRun.identity(), "later");
+        assertThat(owner.status().deletionsAreSuspended())
+                .as("whether deletions are suspended")
+                .isFalse();
     }
 
     @Test

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.access.ChangeIds;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Holds;
@@ -172,12 +173,17 @@ class WorkersKeyTest {
         Lifecycle real = foundWith(List.of()).getFirst().listing().lifecycle();
         showAsOwnDisk(new DiskContents(
                 List.of(new RunListing(9, "listed", null, null, List.of(), List.of(), real)), Set.of(), List.of()));
-        byte[] bytes = "a result".getBytes(StandardCharsets.UTF_8);
-        var label = new ResultLabel(10, "labelled", real.serial(), "any");
-        var _ = askDisk(new BlobRequest.Write(
-                1, new RetentionClass.Durable(), saved.sha256(), bytes.length, 0, 0, label, SharedBytes.of(bytes, 0)));
+        storeAsResultOf("labelled", real.serial());
 
         assertThatARecoveryFindsTheRunAsItWas(List.of(workersAddress));
+    }
+
+    @Test
+    @OpenBug(name = "worker-key-forges-results", symptom = "the runs that a recovery finds")
+    void itCannotStoreAResultThatNoProgramPublished() throws Exception {
+        storeAsResultOf("labelled", new RunSerial(1, 1));
+
+        assertThat(foundWith(List.of())).as("the runs that a recovery finds").hasSize(1);
     }
 
     @Test
@@ -197,6 +203,13 @@ class WorkersKeyTest {
             assertThat(recovery.survivors().silent()).isEmpty();
             return recovery.survivors().runs();
         }
+    }
+
+    private void storeAsResultOf(String identity, RunSerial serial) {
+        byte[] bytes = "a result".getBytes(StandardCharsets.UTF_8);
+        var label = new ResultLabel(10, identity, serial, "any");
+        var _ = askDisk(new BlobRequest.Write(
+                1, new RetentionClass.Durable(), saved.sha256(), bytes.length, 0, 0, label, SharedBytes.of(bytes, 0)));
     }
 
     private void showAsOwnDisk(DiskContents contents) {
