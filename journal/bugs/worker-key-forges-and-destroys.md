@@ -5,7 +5,7 @@
 | way | how it showed, with one real server and a worker's certificate |
 | --- | --- |
 | It orders a disk to drop its copies. | The result could no longer be read. |
-| It has a disk note other bytes under a result's name as saved. | A recovery left the result out as disputed. |
+| It has a disk note a result as saved. | A recovery added it to a finished run. |
 | It sends the leader an index with tombstones, releases and settings. | The leader deleted a held run. |
 | It shows a recovery such a disk, or one with other bytes or another end of a run. | The run or its result was left out. |
 | At the corner of a path, it answers for a disk or for the leader. | This one is reasoning: the leader would drop the last true copies, and a server would take its tombstones. |

@@ -131,6 +131,7 @@ class ForgedWitnessTest extends ArchivedClusterFixture {
     void aCommandGoesOnIfItMayNotDeleteWhatIsOutdated() throws IOException {
         foundWithRoles();
         idem(0, "submit", "hello");
+        int before = signed().size();
         Path mark;
         try (Stream<Path> files = Files.list(witness())) {
             mark = files.filter(file -> file.getFileName().toString().startsWith("0-"))
@@ -149,7 +150,7 @@ class ForgedWitnessTest extends ArchivedClusterFixture {
         }
 
         assertThat(mark).exists();
-        assertThat(signed()).hasSize(2);
+        assertThat(signed()).hasSize(before + 1);
         idem(0, "hold", 1, "--release");
         assertThat(mark).doesNotExist();
         assertThat(signed()).hasSize(1);

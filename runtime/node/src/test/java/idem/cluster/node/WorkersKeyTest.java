@@ -111,8 +111,8 @@ class WorkersKeyTest {
     }
 
     @Test
-    void norDoesItNoteOtherBytesAsSaved() throws Exception {
-        var _ = askDisk(new BlobRequest.Confirm(run.id(), run.identity(), RunSerial.NONE, List.of(other)));
+    void norDoesItNoteAResultAsSaved() throws Exception {
+        var _ = askDisk(new BlobRequest.Confirm(run.id(), run.identity(), RunSerial.NONE, List.of(other.named("forged"))));
 
         assertThatARecoveryFindsTheRunAsItWas(List.of());
     }
