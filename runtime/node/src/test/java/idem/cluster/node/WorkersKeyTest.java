@@ -112,7 +112,8 @@ class WorkersKeyTest {
 
     @Test
     void norDoesItNoteAResultAsSaved() throws Exception {
-        var _ = askDisk(new BlobRequest.Confirm(run.id(), run.identity(), RunSerial.NONE, List.of(other.named("forged"))));
+        var _ = askDisk(
+                new BlobRequest.Confirm(run.id(), run.identity(), RunSerial.NONE, List.of(other.named("forged"))));
 
         assertThatARecoveryFindsTheRunAsItWas(List.of());
     }
