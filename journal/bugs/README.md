@@ -56,6 +56,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-runs-unchecked-program](cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [cluster-set-leaves-no-mark](cluster-set-leaves-no-mark.md): A restore silently undid `cluster set --confirm true`.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
+- [collections-guess-what-is-shared](collections-guess-what-is-shared.md): The collections guessed what was shared, which failed sound programs and let wrong ones pass.
 - [collections-miss-some-changes](collections-miss-some-changes.md): The collections missed three kinds of change to something shared.
 - [collections-on-small-heaps](collections-on-small-heaps.md): A pipeline's workers take more than its memory.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
@@ -384,6 +385,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [queued-arrays-take-twice-their-size](queued-arrays-take-twice-their-size.md): Queued arrays took twice their size, and spills hid that.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
+- [reader-can-alter-the-witness](reader-can-alter-the-witness.md): A reader could forge a release or a cancel in the witness.
+- [reader-suspends-deletions](reader-suspends-deletions.md): Any reader can suspend deletions.
 - [readers-download-fails-without-a-leader](readers-download-fails-without-a-leader.md): A reader's download went on after an outage, and still failed for a few results.
 - [records-are-written-without-their-accessors](records-are-written-without-their-accessors.md): Records were written without their accessors.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
@@ -457,6 +460,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-loses-childs-credit](replay-loses-childs-credit.md): A replayed parent had no credit for its child.
 - [replay-misleads-other-shards](replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
+- [replays-wait-for-the-slowest](replays-wait-for-the-slowest.md): A recovered shard's results wait for the slowest replay.
+- [run-waits-for-a-lost-checkpoint](run-waits-for-a-lost-checkpoint.md): A run waited for a checkpoint that it could compute again.
 - [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [replicas-restart-in-an-election](replicas-restart-in-an-election.md): Replicas started again in the middle of an election.
@@ -470,6 +475,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restore-from-before-a-change-of-archive-loses-holds](restore-from-before-a-change-of-archive-loses-holds.md): After a restore from before a change of archives, the messages went in a circle, and the way out lost the holds.
+- [restore-voids-a-revocation](restore-voids-a-revocation.md): A restore of every folder undoes a revocation.
 - [restored-cluster-serves-a-new-client](restored-cluster-serves-a-new-client.md): Machines that are restored whole serve their older state to a client with no record.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
 - [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.
@@ -681,5 +687,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
+- [worker-key-forges-and-destroys](worker-key-forges-and-destroys.md): A worker's key could destroy saved runs.
 - [wrong-base-stays-usable](wrong-base-stays-usable.md): A run that `verify` had found wrong could still be reused.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.
