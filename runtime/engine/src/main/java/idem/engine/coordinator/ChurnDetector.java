@@ -12,8 +12,6 @@ import java.util.stream.Collectors;
  *
  * <p>A node that falls silent at such a time has probably gone too, so the run does without it before any verdict. Being wrong costs
  * one replay, as a false verdict does. Only a loss that the control group has confirmed allows the next such guess, so guesses can't feed on each other.
- *
- * <p>A large run with hubs stands still while any owner is silent. So it needs no earlier loss for a guess, and goes on guessing until it is wrong.
  */
 final class ChurnDetector {
     private static final long MOST_GAP_NS = 7_000_000_000L;
@@ -24,7 +22,6 @@ final class ChurnDetector {
     private List<Member> live = List.of();
     private OptionalLong lostNs = OptionalLong.empty();
     private boolean mayPresume;
-    private boolean hasGuessedWrong;
     private Set<Integer> presumedLost = Set.of();
     private OptionalLong recoveredNs = OptionalLong.empty();
     private boolean wantsCheckpoint;
@@ -37,7 +34,6 @@ final class ChurnDetector {
         // A node that has restarted has a new number. When many do, as after a power cut, a silent one is on its way.
         Set<Integer> disks = members.stream().map(Member::disk).collect(Collectors.toSet());
         if (live.stream().anyMatch(member -> !member.draining() && !disks.contains(member.disk()))) {
-            hasGuessedWrong = false;
             mayPresume = isRecent(lostNs, nowNs);
             lostNs = OptionalLong.of(nowNs);
         }
@@ -54,16 +50,6 @@ final class ChurnDetector {
             mayPresume = false;
             presumedLost = silent;
         }
-    }
-
-    /** As {@link #accused}, for a run that stands still without any of its {@code owners}. A verdict may show here first, as a wrong guess. */
-    void accusedAmong(Set<Integer> owners, Set<Integer> silent) {
-        hasGuessedWrong |= live.stream()
-                .anyMatch(member -> presumesLost(member) && !member.slow() && !silent.contains(member.node()));
-        Set<Integer> before = presumedLost;
-        presumedLost = silent.stream()
-                .filter(node -> before.contains(node) || (!hasGuessedWrong && owners.contains(node)))
-                .collect(Collectors.toSet());
     }
 
     boolean presumesLost(Member member) {

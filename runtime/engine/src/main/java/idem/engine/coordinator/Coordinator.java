@@ -351,13 +351,7 @@ public final class Coordinator {
 
     /** Hears which nodes are accused, and has successors fetch their shards while the verdict is awaited. */
     public synchronized void accused(Set<Integer> nodes) {
-        if (known != null && waitsForEveryNode(known)) {
-            churn.accusedAmong(
-                    known.epoch().owners(),
-                    Doubts.unlessTooMany(nodes, pool.live().size()));
-        } else {
-            churn.accused(nodes, nanoClock.getAsLong());
-        }
+        churn.accused(nodes, nanoClock.getAsLong());
         if (pool.doubts().accused(nodes) && known != null) {
             mover.prepareForLosses(known);
         }
@@ -424,7 +418,9 @@ public final class Coordinator {
             // An earlier leader called for them.
             callForCheckpoints(now);
         } else if (status.epoch() < epoch || (status.epoch() == epoch && checkpointWanted && !status.checkpointing())) {
-            broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
+            if (status.epoch() > 0 || !isAboutToStartAgain(now, node)) {
+                broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
+            }
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
             scheduler.heardOfAge(nanoClock.getAsLong(), status.exposure().ageNs());
@@ -437,6 +433,14 @@ public final class Coordinator {
         if (now.epoch().isComplete() || mayBeOver || wasAwaited) {
             decide(now);
         }
+    }
+
+    /** A new host has no use for the whole view of an epoch whose owners are mostly gone. Hundreds of those would hold up the next. */
+    private boolean isAboutToStartAgain(EpochContext now, int host) {
+        Set<Integer> owners = now.epoch().owners();
+        return pool.isLarge()
+                && !owners.contains(host)
+                && 2 * owners.stream().filter(pool::isLive).count() < owners.size();
     }
 
     private void hear(EpochContext now, Report.Ended ended) {

@@ -27,13 +27,9 @@ final class Doubts {
         return unite();
     }
 
-    Set<Integer> among(int live) {
-        return unlessTooMany(all, live);
-    }
-
     /** Lists none if they are too many for a rack among so many {@code live} nodes. The cluster is then probably overloaded, and must not be given more to do. */
-    static Set<Integer> unlessTooMany(Set<Integer> nodes, int live) {
-        return nodes.size() > Math.ceilDiv(live, 4) ? Set.of() : nodes;
+    Set<Integer> among(int live) {
+        return all.size() > Math.ceilDiv(live, 4) ? Set.of() : all;
     }
 
     /** Says whether some of the {@code owners} may be about to lose their shards. It never says so for long without a break. */

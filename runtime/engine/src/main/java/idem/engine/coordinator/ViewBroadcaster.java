@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -26,13 +28,16 @@ final class ViewBroadcaster {
     /** Fewer would save the leader next to nothing. */
     private static final int LEAST_FOLLOWERS = 4;
 
+    /** A view with the changes {@code since} an epoch, which may be on its way to a host until {@code goneNs}. */
+    private record Sent(int since, long goneNs) {}
+
     private final Network network;
     private final NodePool pool;
     private final Effort effort;
     private final LongSupplier nanoClock;
-    private final Map<Integer, Long> remindedNs = new HashMap<>();
+    private final Map<Integer, Sent> sentByNode = new HashMap<>();
     private Map<Integer, List<Integer>> followersByDeputy = new HashMap<>();
-    private final Map<Integer, Long> announcedNsBySince = new HashMap<>();
+    private final NavigableMap<Integer, Long> announcedNsBySince = new TreeMap<>();
     private long announcement;
     private int announcedSince;
 
@@ -44,24 +49,28 @@ final class ViewBroadcaster {
     }
 
     void forgetLostNodes() {
-        remindedNs.keySet().removeIf(node -> !pool.isLive(node));
+        sentByNode.keySet().removeIf(node -> !pool.isLive(node));
     }
 
-    /** Tells every host, on the guess that it heard the last announcement. One that didn't will report so. */
+    /**
+     * Tells every host, on the guess that it heard the last announcement. One that didn't will report so. If most shards of a large cluster have
+     * moved, their hosts have probably restarted and heard nothing, and the whole view is hardly larger than the changes.
+     */
     void announce(Views views, int lastAnnounced, boolean checkpointWanted) {
+        int since = pool.isLarge() && views.haveMostMovedSince(lastAnnounced) ? 0 : lastAnnounced;
         views.reviewSpared();
         // Another leader's clock starts elsewhere, and one instant may have several announcements.
         announcement = 31 * announcement + nanoClock.getAsLong();
-        announcedSince = lastAnnounced;
+        announcedSince = since;
         announcedNsBySince.values().removeIf(atNs -> nanoClock.getAsLong() - atNs >= views.crossingNs());
-        announcedNsBySince.put(lastAnnounced, nanoClock.getAsLong());
-        followersByDeputy = chooseDeputies(views, lastAnnounced);
+        announcedNsBySince.put(since, nanoClock.getAsLong());
+        followersByDeputy = chooseDeputies(views, since);
         Set<Integer> followers =
                 followersByDeputy.values().stream().flatMap(List::stream).collect(Collectors.toSet());
         pool.hosts().stream()
                 .map(Member::node)
                 .filter(node -> !followers.contains(node))
-                .forEach(node -> tell(views, node, lastAnnounced, checkpointWanted));
+                .forEach(node -> tell(views, node, since, checkpointWanted));
     }
 
     /** Repeats the last announcement to the hosts whose deputies have since been lost, or been found to be slow. */
@@ -89,11 +98,12 @@ final class ViewBroadcaster {
     /** A report that crossed an announcement looks stale too, and answering each would swamp a leader that is behind. */
     void remind(Views views, int node, int since, boolean checkpointWanted) {
         long nowNs = nanoClock.getAsLong();
-        Long lastNs = remindedNs.get(node);
-        Long announcedNs = announcedNsBySince.get(since);
-        boolean mayHaveCrossed = announcedNs != null && nowNs - announcedNs < views.crossingNs();
-        if (!mayHaveCrossed && (lastNs == null || nowNs - lastNs >= REMINDER_GAP_NS)) {
-            remindedNs.put(node, nowNs);
+        Sent last = sentByNode.get(node);
+        boolean isOnItsWay = last != null && last.since <= since && nowNs - last.goneNs < REMINDER_GAP_NS;
+        boolean mayHaveCrossed = announcedNsBySince.headMap(since, true).values().stream()
+                .anyMatch(announcedNs -> nowNs - announcedNs < views.crossingNs());
+        if (!mayHaveCrossed && !isOnItsWay) {
+            sentByNode.put(node, new Sent(since, nowNs));
             tell(views, node, since, checkpointWanted);
         }
     }
@@ -132,9 +142,9 @@ final class ViewBroadcaster {
         byte[] packet = (others.isEmpty() ? own : new Direction.Views(announcement, own, others)).toPacket();
         long sendingNs = SENDING_NS_PER_BYTE * packet.length * pool.live().size() / (1 + followers.size());
         if (sendingNs > REMINDER_GAP_NS) {
-            long dueNs = nanoClock.getAsLong() + sendingNs;
-            remindedNs.put(node, dueNs);
-            followers.forEach(follower -> remindedNs.put(follower, dueNs));
+            var sent = new Sent(since, nanoClock.getAsLong() + sendingNs);
+            sentByNode.put(node, sent);
+            followers.forEach(follower -> sentByNode.put(follower, sent));
         }
         network.toHost(node, packet);
     }

@@ -110,6 +110,15 @@ final class Views {
         return new Direction.Follower(node, startsOf(node, since), retention);
     }
 
+    boolean haveMostMovedSince(int since) {
+        List<ShardRecord> shards = state.execution().shards();
+        return 2
+                        * shards.stream()
+                                .filter(shard -> shard.owner().incarnation() > since)
+                                .count()
+                > shards.size();
+    }
+
     List<Direction.Start> startsOf(int node, int since) {
         return changesBySince
                 .computeIfAbsent(since, this::changesSince)

@@ -25,7 +25,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +50,7 @@ class LossesInALargeClusterTest {
     private int notes;
     private int askedToMove;
     private final Map<Integer, Integer> targetsByShard = new TreeMap<>();
+    private final Map<Integer, Integer> sinceByNode = new TreeMap<>();
     private boolean called;
     private int views;
     private RunState state = RunState.submitted(new BlobRef("ab", 1, List.of(0)), List.of(), NODES)
@@ -99,7 +99,9 @@ class LossesInALargeClusterTest {
     void aNewLeaderGoesOnWithTheRestThatTheOldOneHadBegun(long restedMs, long restMs) {
         coordinator = elect();
         coordinator.update(state, members);
-        coordinator.receive(state.ownerOf(7), status(false, 0, WorkAtRisk.NONE.withAge(restedMs * 1_000_000)));
+        coordinator.receive(
+                state.ownerOf(7),
+                status(state.execution().epoch(), false, 0, WorkAtRisk.NONE.withAge(restedMs * 1_000_000)));
 
         pass(restMs);
         assertThat(called).isFalse();
@@ -158,6 +160,24 @@ class LossesInALargeClusterTest {
     }
 
     @Test
+    void hostsThatHaveAllRestartedAreSentOneLargeViewWhichEachCanUse() {
+        members.replaceAll(old -> new Member(NODES + old.node(), old.node(), old.disk(), 1, false, false));
+        Member late = members.removeLast();
+        coordinator = elect();
+        pass(50);
+        sinceByNode.clear();
+
+        members.forEach(member -> coordinator.receive(member.node(), status(0, false, 0, WorkAtRisk.NONE)));
+        assertThat(sinceByNode).isEmpty();
+
+        members.add(late);
+        pass(100);
+        assertThat(state.recoveries()).isOne();
+        assertThat(sinceByNode).hasSize(NODES);
+        assertThat(sinceByNode.values()).containsOnly(0);
+    }
+
+    @Test
     void theShardsOfANodeThatAwaitsItsVerdictGoWithALostOnes() {
         int alarmed = state.ownerOf(8);
         int epoch = state.execution().epoch();
@@ -185,19 +205,17 @@ class LossesInALargeClusterTest {
     }
 
     @Test
-    void soItDoesForTheVerdictOnAnAccusedOwnerAfterAWrongGuess() {
-        assertThat(areReplacedAtAWarning(7)).isTrue();
-        coordinator.accused(Set.of());
-        pass(50);
-        allAgree();
-        pass(FIRST_CALL_MS - 1_100);
-        assertThat(areReplacedAtAWarning(100)).isFalse();
+    void soItDoesForTheVerdictOnAnAccusedOwnerWhichKeepsItsShardsUntilThen() {
+        pass(FIRST_CALL_MS - 1_000);
+        int accused = state.ownerOf(100);
+        coordinator.accused(Set.of(accused));
 
         pass(2_500);
         assertThat(called).isFalse();
 
         pass(1_000);
         assertThat(called).isTrue();
+        assertThat(state.ownerOf(100)).isEqualTo(accused);
     }
 
     @ParameterizedTest
@@ -213,23 +231,6 @@ class LossesInALargeClusterTest {
         }
         pass(theyAgree ? 50 : 1_600);
         assertThat(called).isTrue();
-    }
-
-    @Test
-    void silentOwnersAreReplacedBeforeTheirVerdictUntilOneTurnsOutToBeWell() {
-        assertThat(areReplacedAtAWarning(7, 8)).isTrue();
-
-        coordinator.accused(Set.of());
-        assertThat(areReplacedAtAWarning(100)).isFalse();
-
-        loseOwnerOf(100);
-        assertThat(areReplacedAtAWarning(200)).isTrue();
-    }
-
-    @Test
-    void butNotWhileOverAQuarterOfTheNodesAreSilent() {
-        assertThat(areReplacedAtAWarning(IntStream.range(0, NODES / 3).toArray()))
-                .isFalse();
     }
 
     @Test
@@ -350,13 +351,6 @@ class LossesInALargeClusterTest {
         assertThat(state.execution().nodes()).doesNotContain(node);
     }
 
-    private boolean areReplacedAtAWarning(int... shards) {
-        Set<Integer> silent = IntStream.of(shards).mapToObj(state::ownerOf).collect(Collectors.toSet());
-        coordinator.accused(silent);
-        pass(50);
-        return IntStream.of(state.execution().nodes()).noneMatch(silent::contains);
-    }
-
     private void allAgree() {
         var agreement = new ReplayAgreement(state.execution().epoch(), 0);
         members.forEach(member -> coordinator.receive(member.node(), new Report.Agreed(agreement).toPacket()));
@@ -369,12 +363,12 @@ class LossesInALargeClusterTest {
     }
 
     private byte[] status(boolean canLend, int borrowersDigest) {
-        return status(canLend, borrowersDigest, WorkAtRisk.NONE);
+        return status(state.execution().epoch(), canLend, borrowersDigest, WorkAtRisk.NONE);
     }
 
-    private byte[] status(boolean canLend, int borrowersDigest, WorkAtRisk exposure) {
+    private static byte[] status(int epoch, boolean canLend, int borrowersDigest, WorkAtRisk exposure) {
         return new Report.Status(
-                        state.execution().epoch(),
+                        epoch,
                         false,
                         false,
                         false,
@@ -415,6 +409,7 @@ class LossesInALargeClusterTest {
             switch (Direction.CODEC.decode(PacketKind.body(packet))) {
                 case Direction.View view -> {
                     views++;
+                    sinceByNode.put(node, view.since());
                     spared = view.spared();
                     called |= view.standing().checkpointWanted();
                 }

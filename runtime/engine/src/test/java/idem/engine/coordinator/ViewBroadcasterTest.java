@@ -14,6 +14,7 @@ import idem.engine.wire.PacketKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -98,6 +99,23 @@ class ViewBroadcasterTest {
     }
 
     @Test
+    void aHostThatCannotUseALargeViewIsRemindedWhileThatIsStillGoingOut() {
+        int shards = 100_000;
+        state = RunState.submitted(new BlobRef("ab", 1, List.of(0)), List.of(), shards);
+        scatterFirst(shards);
+        int before = state.execution().epoch();
+        scatterFirst(shards * 2 / 5);
+        Views views = views();
+        broadcaster.announce(views, before, false);
+        sent.clear();
+
+        broadcaster.remind(views, 57, before, false);
+        broadcaster.remind(views, 58, 0, false);
+
+        assertThat(sent).containsOnlyKeys(58);
+    }
+
+    @Test
     void aRunWithTooFewNodesOfItsOwnToDedicateAnySparesOnlyTheSlowOnesOfOtherRuns() {
         state = state.along(PlacementOrder.EMPTY.withDedicated(new int[] {0, 1, 2}));
         assertThat(views().spared()).containsExactly(0, 1, 2);
@@ -109,6 +127,13 @@ class ViewBroadcasterTest {
                 .toList());
 
         assertThat(views().spared()).containsExactly(NODES);
+    }
+
+    private void scatterFirst(int shards) {
+        var random = new Random(shards);
+        move(IntStream.range(0, shards)
+                .mapToObj(shard -> new RunCommand.Move(shard, random.nextInt(NODES), RunCommand.Cause.PLACEMENT))
+                .toList());
     }
 
     private void move(List<RunCommand.Move> moves) {
