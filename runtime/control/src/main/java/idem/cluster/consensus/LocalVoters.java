@@ -96,7 +96,7 @@ public final class LocalVoters implements AutoCloseable {
         hardStateCache = new HardStateCache(disk, watermark);
         unused = new UnusedReplicas(disk);
         surveyor = new Surveyor(address, calls, loop);
-        noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop);
+        noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop::nanoTime);
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
         succession = new Succession(calls, loop, disk.io());
         pairLink = new PairLink(address, firstVoters, calls, loop);
@@ -166,9 +166,9 @@ public final class LocalVoters implements AutoCloseable {
         return gone;
     }
 
-    /** Says why the group has no leader, if this node's surveys have shown that. */
+    /** Says that the group has a leader, or why it has none, if this node's surveys have shown that. */
     public Reply stalemate() {
-        return noLeaderReporter.explanation();
+        return loaded().anyMatch(Replica::hasLeader) ? Reply.NotYet.LED : noLeaderReporter.explanation();
     }
 
     /** Returns the most that the timeouts of this node's replicas allow for a delay, or for a starved machine. */

@@ -3,10 +3,10 @@ package idem.cluster.consensus;
 import static java.util.function.Predicate.not;
 
 import idem.cluster.protocol.Reply;
-import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,17 +21,17 @@ final class NoLeaderReporter {
 
     private final Address self;
     private final Duration patience;
-    private final Loop loop;
+    private final LongSupplier nanoClock;
     /** A founder answers a moment before it has made its replica, and must not be taken at once for one that lost it. */
     private long seemedNewNs;
 
     private @Nullable String explanation;
 
-    NoLeaderReporter(Address self, Duration patience, Loop loop) {
+    NoLeaderReporter(Address self, Duration patience, LongSupplier nanoClock) {
         this.self = self;
         this.patience = patience;
-        this.loop = loop;
-        seemedNewNs = loop.nanoTime();
+        this.nanoClock = nanoClock;
+        seemedNewNs = nanoClock.getAsLong();
     }
 
     /** Answers a {@link idem.cluster.protocol.Request.WhyNoLeader}. */
@@ -50,27 +50,38 @@ final class NoLeaderReporter {
     synchronized void review(SurveyReplies survey, boolean overdue) {
         List<Address> silent = survey.silent();
         if (survey.isOfNewGroup()) {
-            seemedNewNs = loop.nanoTime();
+            seemedNewNs = nanoClock.getAsLong();
         }
 
-        if (!overdue || (silent.isEmpty() && survey.floor().isPresent())) {
+        if (survey.showsLeader() || (silent.isEmpty() && survey.floor().isPresent())) {
+            end();
+            return;
+        }
+        if (!overdue) {
             return;
         }
         if (survey.isOfRestoredGroup()) {
             if (isNews(RESTORED)) {
                 LOG.warn("{}: {}", self, RESTORED);
             }
+        } else if (!isAmongTheVotersOf(survey) || (silent.isEmpty() && survey.isOpen())) {
+            end();
         } else if (survey.isOfNewGroup() && !silent.isEmpty()) {
             if (isNews("a new cluster begins once all of its first voters are up; waiting for " + silent)) {
                 LOG.info("{}: {}", self, explanation);
             }
-        } else if (loop.nanoTime() - seemedNewNs > patience.toNanos() && isNews(complaint(survey))) {
+        } else if (nanoClock.getAsLong() - seemedNewNs > patience.toNanos() && isNews(complaint(survey))) {
             boolean mayBeLost = survey.awaited().isEmpty()
                     && !survey.isOpen()
                     && silent.stream().noneMatch(survey::isRunning);
             String lastResort = mayBeLost ? "; if that can't be done, see `idem cluster recover`" : "";
             LOG.warn("{}: {}{}", self, explanation, lastResort);
         }
+    }
+
+    /** A replica that is being filled knows no voters, or only those of the past. */
+    private boolean isAmongTheVotersOf(SurveyReplies survey) {
+        return survey.electorate().stream().anyMatch(voter -> voter.address().equals(self));
     }
 
     private boolean isNews(String now) {

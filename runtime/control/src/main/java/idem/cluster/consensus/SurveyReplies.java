@@ -91,7 +91,11 @@ final class SurveyReplies {
                 .map(reports::get)
                 .filter(held -> held != null && held.report().current())
                 .count();
-        return current > replicas.size() / 2 || reports.values().stream().anyMatch(NodeReport.Held::elected);
+        return current > replicas.size() / 2 || showsLeader();
+    }
+
+    boolean showsLeader() {
+        return reports.values().stream().anyMatch(NodeReport.Held::elected);
     }
 
     /** Lists the replicas that count, which are those named by the most advanced log so far. */

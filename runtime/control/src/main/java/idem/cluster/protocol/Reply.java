@@ -50,6 +50,10 @@ public sealed interface Reply {
         /** A caller knows by these that a leader is there, and has not begun the request. */
         public static final NotYet BUSY = new NotYet("the leader has more requests than it can serve");
 
+        /** A client knows by these that the voters need no help. */
+        public static final NotYet LED =
+                new NotYet("the control group has a leader, which is busy or out of this client's reach");
+
         /** A node knows by these that it has met another founding of its cluster. */
         public static final NotYet FOUNDED_AGAIN = new NotYet(
                 "this cluster was founded again, and this node's data folder"

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NodeReport;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.transport.Address;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Three of five voters answer a survey. */
@@ -18,6 +22,9 @@ class NoLeaderReporterTest {
     private static final List<VoterId> REPLICAS = IntStream.range(0, 5)
             .mapToObj(i -> new VoterId("0-" + i, Address.loopback(1000 + i)))
             .toList();
+    private static final VoterId NEWCOMER = new VoterId("1-5", Address.loopback(1005));
+    private static final LogPosition LATER = new LogPosition(1, 50);
+    private static final Address FIRST = REPLICAS.getFirst().address();
     private static final Address FOURTH = REPLICAS.get(3).address();
     private static final Address FIFTH = REPLICAS.get(4).address();
 
@@ -40,6 +47,56 @@ class NoLeaderReporterTest {
 
         survey.areRunning(List.of(FIFTH));
         assertThat(NoLeaderReporter.complaint(survey)).contains("busy").doesNotContain("start", "--destroyed");
+    }
+
+    @Test
+    void aNodeWhoseReplicaIsStillEmptyHasNothingToSay() {
+        var empty = new VoterReport(0, LogPosition.EMPTY, new VoterConfiguration(List.of(), List.of()), true);
+
+        assertThat(explanationAfter(NEWCOMER.address(), newcomersSurvey(empty))).isEqualTo(new Reply.Done());
+    }
+
+    @Test
+    void norHasOneWhoseReplicaIsPassingThroughTheVotersOfThePast() {
+        var past = new VoterReport(1, new LogPosition(1, 5), new VoterConfiguration(REPLICAS, List.of()), true);
+        SurveyReplies survey = newcomersSurvey(past);
+        REPLICAS.forEach(
+                former -> survey.add(former.address(), new NodeReport(List.of(), CommitWatermark.NONE, LATER)));
+
+        assertThat(explanationAfter(NEWCOMER.address(), survey)).isEqualTo(new Reply.Done());
+    }
+
+    @Test
+    void adviceEndsOnceTheMissingVotersHaveAnswered() {
+        SurveyReplies whole = survey(false);
+        REPLICAS.subList(3, 5).forEach(replica -> whole.add(replica.address(), reportOf(replica, false)));
+
+        assertThat(explanationAfter(FIRST, survey(false))).isInstanceOf(Reply.NotYet.class);
+        assertThat(explanationAfter(FIRST, survey(false), whole)).isEqualTo(new Reply.Done());
+    }
+
+    @Test
+    void orOneOfThemLeads() {
+        SurveyReplies led = survey(false);
+        VoterReport report =
+                reportOf(REPLICAS.get(3), true).replicas().getFirst().report();
+        var leader = new NodeReport.Held(REPLICAS.get(3).id(), report, true, false);
+        led.add(FOURTH, new NodeReport(List.of(leader), CommitWatermark.NONE, LogPosition.EMPTY));
+
+        assertThat(explanationAfter(FIRST, survey(false), led)).isEqualTo(new Reply.Done());
+    }
+
+    private static Reply explanationAfter(Address self, SurveyReplies... surveys) {
+        var nowNs = new AtomicLong();
+        var reporter = new NoLeaderReporter(self, Duration.ofSeconds(3), nowNs::get);
+        nowNs.set(Duration.ofMinutes(1).toNanos());
+        Stream.of(surveys).forEach(survey -> reporter.review(survey, true));
+        return reporter.explanation();
+    }
+
+    private static SurveyReplies newcomersSurvey(VoterReport replica) {
+        var held = new NodeReport.Held(NEWCOMER.id(), replica, false, false);
+        return new SurveyReplies(NEWCOMER.address(), new NodeReport(List.of(held), CommitWatermark.NONE, LATER), null);
     }
 
     private static SurveyReplies survey(boolean areCurrent) {

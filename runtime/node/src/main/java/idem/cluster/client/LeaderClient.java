@@ -458,6 +458,11 @@ final class LeaderClient {
                 return "no leader answered in " + patience.toSeconds() + " s: " + why;
             }
         }
+        if (probes.values().stream()
+                .anyMatch(probe -> Reply.NotYet.LED.equals(
+                        probe.exceptionally(_ -> SILENCE).join()))) {
+            return stillNot(Reply.NotYet.LED);
+        }
         List<Address> up = probes.keySet().stream()
                 .filter(node -> !Objects.requireNonNull(probes.get(node)).isCompletedExceptionally())
                 .toList();
@@ -467,8 +472,9 @@ final class LeaderClient {
                 .filter(why -> up.stream().noneMatch(node -> advisesGivingUp(why, node)))
                 .findFirst()
                 .orElse("");
+        // A voter that knows what the group is waiting for also knows whether a recovery could help.
         String found = "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited;
-        return awaited.contains("`idem cluster recover")
+        return !awaited.isEmpty()
                 ? found
                 : found
                         + "; most voters must be up and in touch, or all of them at a cluster's first start;"

@@ -1,7 +1,9 @@
 package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.assertj.core.util.introspection.FieldSupport;
@@ -59,6 +62,24 @@ class BusyLeaderTest {
                 released.complete(null);
             }
             cluster.awaitSettled(3);
+        }
+    }
+
+    @Test
+    void aClientThatALeaderLeavesWaitingIsNotAdvisedToRecover() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3);
+                var hasty = ClusterClient.connect(cluster.config, Duration.ofMillis(200))) {
+            Loop control =
+                    controlLoopOf(cluster, cluster.client.status().leader().address());
+            var hasGivenUp = new AtomicBoolean();
+            for (int task = 0; task < 1_000; task++) {
+                control.execute(() -> LockSupport.parkNanos(hasGivenUp.get() ? 0 : TimeUnit.MILLISECONDS.toNanos(100)));
+            }
+
+            Throwable failure = catchThrowable(hasty::status);
+            hasGivenUp.set(true);
+
+            assertThat(failure).hasMessageContaining("has a leader").hasMessageNotContaining("recover");
         }
     }
 
