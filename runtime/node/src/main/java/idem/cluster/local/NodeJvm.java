@@ -159,7 +159,21 @@ public final class NodeJvm {
             // Netty's pooled buffers come in chunks of megabytes.
             "-Dio.netty.allocator.type=unpooled");
 
+    private static final String TOUCHING = "-XX:+AlwaysPreTouch";
+
     private NodeJvm() {}
+
+    /**
+     * Returns the options for a large cluster's voter that starts again. It runs no shards, and after a power cut the whole cluster would wait
+     * for the slowest voter to touch its heap. See journal/a-leader-under-overload.md.
+     */
+    public static List<String> sparedVoterOptions(int heapMiB, int cores, List<String> chosen) {
+        List<String> options = new ArrayList<>(options(heapMiB, cores, true, chosen));
+        if (!chosen.contains(TOUCHING)) {
+            options.remove(TOUCHING);
+        }
+        return options;
+    }
 
     /**
      * Returns the options for a server whose {@link AttachedWorker} gets the usual ones. Its heap may grow as large, since a ledger that fitted
@@ -242,7 +256,7 @@ public final class NodeJvm {
                 new ArrayList<>(cores == 1 ? oneCoreHeap(heapMiB, ownMachine) : sharedHeap(heapMiB, cores, ownMachine));
         if (cores == 1 || ownMachine) {
             // On a new machine, most of a long pause goes on touching memory for the first time.
-            options.add("-XX:+AlwaysPreTouch");
+            options.add(TOUCHING);
         }
         // What survives for longer is state, or an array that will be used again. One core's collections are closer
         // together.

@@ -51,6 +51,8 @@ import picocli.CommandLine.Option;
             "The heap is 70%% of the memory, unless IDEM_JAVA_OPTS has an -Xmx."
         })
 public final class NodeCommand extends Subcommand {
+    static final String DATA = "--data";
+
     @Mixin
     private ClusterOption cluster = new ClusterOption();
 
@@ -73,7 +75,7 @@ public final class NodeCommand extends Subcommand {
             description = "Serve /healthz, /readyz and /metrics there, to anyone who can reach it.")
     private @Nullable String http;
 
-    @Option(names = "--data", required = true, paramLabel = "DIR", description = "A folder for this node alone.")
+    @Option(names = DATA, required = true, paramLabel = "DIR", description = "A folder for this node alone.")
     private Path data = Path.of("");
 
     @Option(
@@ -164,6 +166,11 @@ public final class NodeCommand extends Subcommand {
         return !isWorker()
                 && processes.areTwo(() ->
                         suitsMachine && !allowFaults && ProcessSplit.suitsCluster(config, Address.parse(address)));
+    }
+
+    /** So is this. */
+    boolean isInLargeCluster() {
+        return cluster.load().isFoundedLarge();
     }
 
     private boolean isWorker() {

@@ -121,7 +121,11 @@ public final class DataFolder implements AutoCloseable {
     }
 
     static boolean hasBeenUsed(Path root) {
-        return MirroredFile.exists(root.resolve("identity")) || OfflineVoterReader.existsIn(controlIn(root));
+        return MirroredFile.exists(root.resolve("identity")) || hasReplica(root);
+    }
+
+    public static boolean hasReplica(Path root) {
+        return OfflineVoterReader.existsIn(controlIn(root));
     }
 
     /** Fails if a folder whose records this build reads is known to be another cluster's. */
