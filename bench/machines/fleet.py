@@ -114,6 +114,8 @@ class Run:
     def read(folders: list[Path]) -> Run:
         (home,) = [folder for folder in folders if file_in(folder, "runs.jsonl").exists()]
         client = records(file_in(home, "runs.jsonl"))[-1]
+        # After a power cut the records mix the run's replay with the nodes' warm-up.
+        client["saved"] = [time for time in client["saved"] if time <= (client.get("power_off") or math.inf)]
         machines = [Machine.read(folder, client["ended"]) for folder in folders if file_in(folder, "timeline.jsonl").exists()]
         traces = [trace for path in home.glob("trace-*[0-9].json") for trace in records(path) if trace.get("critical_path")]
         ends = sorted({key for machine in machines for key in machine.keys.get("Policy", {})})

@@ -40,17 +40,30 @@ def write_machine(folder: Path, number: int) -> None:
     condense(folder, LAUNCH)
 
 
+def table(has_samples: bool = True, **more: float) -> str:
+    with tempfile.TemporaryDirectory() as scratch:
+        folders = [Path(scratch, str(number)) for number in range(MACHINES + 1)]
+        for number in range(MACHINES):
+            write_machine(folders[number], number)
+            if not has_samples:
+                (folders[number] / "usage.jsonl").unlink()
+        folders[-1].mkdir()
+        (folders[-1] / "runs.jsonl").write_text(json.dumps({
+            "variant": "night --seed 1", "nodes": MACHINES, "exit": 0, "started": LAUNCH, "accepted": LAUNCH + 0.5, "sha256": "a", "expected": "a",
+            "saved": [LAUNCH + 2.8 + period for period in range(PERIODS)], "ended": LAUNCH + PERIODS + 3, **more}))
+        return subprocess.run([sys.executable, "-B", str(Path(__file__).with_name("table")), *folders], text=True, check=False,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+
+
 class TableTest(unittest.TestCase):
+    def test_it_ends_at_a_power_cut(self) -> None:
+        self.assertIn("| **it took** | **9.8** |", table(power_off=LAUNCH + 10))
+
+    def test_it_says_when_the_samples_are_missing(self) -> None:
+        self.assertRegex(table(has_samples=False), "^table: no machine took two samples")
+
     def test_it_finds_the_weak_machine(self) -> None:
-        with tempfile.TemporaryDirectory() as scratch:
-            folders = [Path(scratch, str(number)) for number in range(MACHINES + 1)]
-            for number in range(MACHINES):
-                write_machine(folders[number], number)
-            folders[-1].mkdir()
-            (folders[-1] / "runs.jsonl").write_text(json.dumps({
-                "variant": "night --seed 1", "nodes": MACHINES, "exit": 0, "started": LAUNCH, "accepted": LAUNCH + 0.5, "sha256": "a", "expected": "a",
-                "saved": [LAUNCH + 2.8 + period for period in range(PERIODS)], "ended": LAUNCH + PERIODS + 3}))
-            printed = subprocess.check_output([sys.executable, "-B", str(Path(__file__).with_name("table")), *folders], text=True)
+        printed = table()
         for expected in ("| **it took** | **13.8** |",
                          "| **the limit** | **605.2** |",
                          "| start: shards begin | the launch | 10 | 1.00 | 1.00 | 1.00 |",
