@@ -99,6 +99,10 @@ final class CacheFolder {
     void shrink(Collection<String> inUse) {
         long most = sizes().isEmpty() ? 0 : mostBytes();
         evict(most, namesOf(inUse.stream()));
+        // Each trim adds all the sizes up. That is cheap only once all but the runs in use have gone.
+        if (usedBytes() <= most) {
+            return;
+        }
         for (String ending : List.of(CacheDisk.REPLIES, "")) {
             List.copyOf(sizes().keySet()).forEach(name -> trim(name, ending, most));
         }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,22 @@ class CacheFolderTest {
 
         assertThat(folder.filesOf("base")).hasSize(1);
         assertThat(usedBytes()).isEqualTo(3L * FILE.length);
+    }
+
+    /** A node does this every two seconds. Adding all the sizes up for each run took it several. */
+    @Test
+    void findingThatManyRunsFitTakesNextToNoWork() throws IOException {
+        for (int run = 0; run < 20_000; run++) {
+            Files.createDirectory(root.resolve("run-" + run));
+        }
+        CacheFolder folder = open();
+        var _ = folder.filesOf("none");
+        long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
+        folder.shrink(List.of());
+
+        assertThat(Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs))
+                .isLessThan(Duration.ofSeconds(1));
     }
 
     @Test
