@@ -1,6 +1,6 @@
 # A voter that was dropped can't stand in for one that dies
 
-**This bug is closed,** since [three voters now keep a dead one for an hour](../outages.md#three-voters-stay-three). Once the drop has been logged, no safe fix exists. The rest of this entry is from before.
+**This bug is open, as `pair-bears-no-loss`.** [Three voters now keep a dead one for an hour](../outages.md#three-voters-stay-three), which makes it rare. Once the drop has been logged, no safe fix exists. The rest of this entry is from before.
 
 **Found by** those who fixed the control group's other bugs.
 
@@ -28,4 +28,4 @@ A note of C on A's machine goes back with the snapshot, and B was down throughou
 **Why the drop is not put off.** Keeping three voters would help only if C is back within its lease of 15 s. After that it [must hear from B](../../docs/failures.md#not-covered) anyway.
 And for as long as C kept its seat, a reboot of A or B would wait for C, which may never return. Either choice stops for some two faults that overlap. With the drop, the wait ends when the machine that failed last is started, even with an empty disk.
 
-**Test.** `ThreeVotersTest`.
+**Test.** `ThreeVotersTest` for the hour, and `OpenGroupBugsTest.aVoterThatWasDroppedAfterAnHourStandsInForOneThatDies` for what is open.

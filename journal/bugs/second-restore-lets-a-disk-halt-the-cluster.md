@@ -23,3 +23,6 @@ A node that never voted has no such note. With every record of its leaders gone,
 If the two histories had shared the ledger's latest recovery, the disk's time would be no earlier. So an earlier time proves that the ledger was recovered after they parted, just as a lower version does.
 No clock is trusted: one that is wrong only fails to give the proof, and the disk then halts the group as before. So does a watermark that an earlier format wrote last.
 `evenIfItsOwnRecoveryCameUnderALaterLeader` fails without that.
+
+**What is open** is `returning-disk-halts-with-a-wrong-clock`, which `andOnAClockThatWasAhead` shows. The disk's recovery then has a later time, a higher version and an unknown leader.
+So has that of a disk which followed the ledger's own latest recovery, in a history that a restore has lost. Admitting both would hide that loss, so the wait stays.

@@ -365,6 +365,21 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
+    @Test
+    @OpenBug(name = "pair-bears-no-loss", symptom = COMMITTED)
+    void aVoterThatWasDroppedAfterAnHourStandsInForOneThatDies() {
+        Scene scene = idle(3);
+        Server dropped = scene.followers().getFirst();
+        Server dying = scene.followers().getLast();
+        scene.world.kill(dropped, true);
+        scene.await("a pair", 3600 + 120, () -> !scene.voters().contains(dropped));
+
+        scene.world.kill(dying, false);
+        scene.world.boot(dropped);
+
+        assertCommits(scene);
+    }
+
     /** The wait is the price of bearing two stale disks. */
     @Test
     void fourOfFiveVotersGoOnAfterAPowerCutOnceTheFifthIsGivenUp() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.node.disk.DataFolder;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CommitWatermark;
@@ -137,11 +138,33 @@ class ReturningDiskTest {
         returnWithoutARecordOfLeaders(true, false);
     }
 
+    @Test
+    @OpenBug(name = "returning-disk-halts-with-a-wrong-clock", symptom = "halted")
+    void andOnAClockThatWasAhead() throws Exception {
+        returnWithoutARecordOfLeaders(true, false, Duration.ofDays(1));
+    }
+
     private void returnWithoutARecordOfLeaders(boolean electsAfterBackup, boolean hasNote) throws Exception {
+        returnWithoutARecordOfLeaders(electsAfterBackup, hasNote, Duration.ZERO);
+    }
+
+    private void returnWithoutARecordOfLeaders(boolean electsAfterBackup, boolean hasNote, Duration ahead)
+            throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = restoreBehindARecoveredDisk(cluster, electsAfterBackup, hasNote);
             recover(cluster);
             MirroredFile.delete(cluster.data(returning).resolve("leaders"));
+            Path mark = cluster.data(returning).resolve("mark");
+            CommitWatermark own = VoterFolders.watermarkIn(mark);
+            MirroredFile.write(
+                    mark,
+                    RecordCodec.of(CommitWatermark.class)
+                            .encode(new CommitWatermark(
+                                    own.log(),
+                                    own.nonce(),
+                                    own.version(),
+                                    own.recovered(),
+                                    own.recoveredAtMs() + ahead.toMillis())));
 
             cluster.start(List.of(returning));
 

@@ -2,6 +2,7 @@ package idem.cluster.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -17,19 +18,25 @@ class SlowLinkCatchUpTest extends RatisGroup {
     @ParameterizedTest
     @ValueSource(ints = {50, 1300})
     void itGetsAllOfALargeLedger(int entries) throws Exception {
-        seatAfter(entries, 9_000_000 / entries);
+        seatAfter(entries, 9_000_000 / entries, BYTES_WITHIN_TIMEOUT);
     }
 
     @Test
     void itGetsOneLargeEntry() throws Exception {
-        seatAfter(1, 3_000_000);
+        seatAfter(1, 3_000_000, BYTES_WITHIN_TIMEOUT);
     }
 
-    private void seatAfter(int entries, int bytesEach) throws Exception {
+    @Test
+    @OpenBug(name = "slow-or-far-link", symptom = SEATED)
+    void itGetsThemOverALinkOfOneMegabitToo() throws Exception {
+        seatAfter(50, 20_000, 250_000);
+    }
+
+    private void seatAfter(int entries, int bytesEach, int bytesWithinTimeout) throws Exception {
         found(1, 1);
         Member leader = members.get(0);
         Member incoming = members.get(1);
-        incoming.loseCallsOver(BYTES_WITHIN_TIMEOUT);
+        incoming.loseCallsOver(bytesWithinTimeout);
         for (int i = 0; i < entries; i++) {
             // The last piece never comes, so the ledger keeps them all.
             leader.propose(new Entry.Piece(1, "whole", i, entries + 1, new byte[bytesEach]))
