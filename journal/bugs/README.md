@@ -149,6 +149,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-heap-spoils-a-class](full-heap-spoils-a-class.md): A class that was first used on a full heap stopped a node for good.
 - [full-heap-taken-for-a-lost-checkpoint](full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
+- [full-voter-is-sent-a-snapshot-again-and-again](full-voter-is-sent-a-snapshot-again-and-again.md): A voter with a full disk was sent a snapshot again and again.
 - [full-voter-keeps-a-dead-voter](full-voter-keeps-a-dead-voter.md): Beside a full voter, a dead one was never dropped.
 - [gate-shortcut-is-unproved](gate-shortcut-is-unproved.md): Three rules about one history had no test.
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
@@ -207,6 +208,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [judges-that-share-c2](judges-that-share-c2.md): Three judges shared the compiler whose work they judged.
 - [jvm-stdout-stops-the-node](jvm-stdout-stops-the-node.md): A node did not start if the JVM printed to standard output.
 - [kept-children-go-one-level-a-commit](kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
+- [kept-runs-keep-a-core-of-every-node-busy](kept-runs-keep-a-core-of-every-node-busy.md): With 10,000 kept runs, every node spent a core on adding up its cache.
 - [kernel-copies-static-state-early](kernel-copies-static-state-early.md): A kernel copied static state that its loop never used.
 - [kernel-skips-an-inner-loops-last-test](kernel-skips-an-inner-loops-last-test.md): A vectorized loop ran on where an inner loop should have thrown.
 - [kernel-sums-a-boolean](kernel-sums-a-boolean.md): A loop that set a flag only in its last iteration failed to compile.
@@ -410,6 +412,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
+- [recovery-is-advised-to-an-open-group](recovery-is-advised-to-an-open-group.md): A recovery was advised to a group that had a leader.
 - [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
 - [recovery-reports-sound-results-as-lost](recovery-reports-sound-results-as-lost.md): On a sound cluster, a recovery reported saved results as being on no disk.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
@@ -463,6 +466,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [resent-change-undoes-a-later-one](resent-change-undoes-a-later-one.md): A change that was sent again undid a later one.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
 - [restart-fails-a-run-that-fitted](restart-fails-a-run-that-fitted.md): A run that fitted its heap failed for memory when its node restarted.
+- [restarted-hosts-get-a-view-they-cannot-use](restarted-hosts-get-a-view-they-cannot-use.md): After a power cut, an eighth of the machines started their shards 4 s late.
 - [restless-placement-and-slow-detours](restless-placement-and-slow-detours.md): Placement is restless, and detours are slow.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
@@ -499,6 +503,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
 - [row-constructors-escape-the-static-state-check](row-constructors-escape-the-static-state-check.md): The check of static state skipped the constructors that Idem calls.
 - [rows-of-another-export-are-dropped](rows-of-another-export-are-dropped.md): Rows with another separator or fewer columns were still taken for a title.
+- [run-does-not-say-that-only-voters-are-left](run-does-not-say-that-only-voters-are-left.md): A run did not say that it waited for a large cluster to shrink.
 - [run-fails-for-a-stopped-runs-memory](run-fails-for-a-stopped-runs-memory.md): A run failed for the memory that a stopped run's thread still held.
 - [rows-above-a-header-are-dropped-as-a-title](rows-above-a-header-are-dropped-as-a-title.md): Rows of data above a CSV header were dropped as a title.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
@@ -667,6 +672,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
 - [voters-run-programs-when-five-of-104-nodes-are-away](voters-run-programs-when-five-of-104-nodes-are-away.md): A large cluster lost its protections when a few nodes were away.
+- [voters-touch-their-heaps-while-all-wait](voters-touch-their-heaps-while-all-wait.md): After a power cut, the election waited for the voters to touch their heaps.
 - [wait-fails-in-a-recovery-with-an-archive](wait-fails-in-a-recovery-with-an-archive.md): With an archive, a recovery ended every waiting client.
 - [wait-fails-on-a-run-that-it-has-archived](wait-fails-on-a-run-that-it-has-archived.md): `wait` exited with 1 on a run that it had just fetched and archived.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
@@ -678,4 +684,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
 - [wrong-base-stays-usable](wrong-base-stays-usable.md): A run that `verify` had found wrong could still be reused.
+- [wrong-guesses-move-shards](wrong-guesses-move-shards.md): A large run moved the shards of sound machines at their judges' warning.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.

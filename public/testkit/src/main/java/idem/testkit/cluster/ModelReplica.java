@@ -236,6 +236,11 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public long snapshotBytes() {
+        return 0;
+    }
+
+    @Override
     public byte[] deliver(Request.Raft request) throws IOException {
         RaftCall call = RaftCall.CALLS.decode(request.body());
         boolean admitted = switch (call) {

@@ -194,6 +194,9 @@ final class ModelReplicas implements VoterDisk {
     public void keepRoom() {}
 
     @Override
+    public void requireRoom(long bytes) {}
+
+    @Override
     public void delete(String id) {
         disk.replicas.remove(id);
     }

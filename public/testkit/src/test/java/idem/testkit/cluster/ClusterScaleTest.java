@@ -103,6 +103,17 @@ class ClusterScaleTest {
     }
 
     @Test
+    void untilThenTheRunSaysWhatItWaitsFor() {
+        scene.spares().forEach(server -> world.kill(server, true));
+        scene.pass(20);
+
+        var status = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
+        scene.await("the status", 10, status::isDone);
+
+        assertThat(status.join().status().runs().getFirst().blockedReason()).contains("only voters", "a minute");
+    }
+
+    @Test
     void theyTakeTheShardsOfAllTheOthersIfThoseAreDrained() {
         List<Server> voters = scene.voters();
         List<Server> others = scene.spares();

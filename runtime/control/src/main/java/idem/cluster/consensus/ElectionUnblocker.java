@@ -80,7 +80,7 @@ final class ElectionUnblocker {
                 ? last.replica()
                 : VoterId.create(term, node, loop.random());
         offer = new Offer(fresh, floor.log());
-        return calls.send(node, new Request.TakeReplica(fresh), Timeouts.SLOW_ANSWER)
+        return calls.send(node, new Request.TakeReplica(fresh, voter.snapshotBytes()), Timeouts.SLOW_ANSWER)
                 .thenCompose(taken -> Tasks.call(
                         () -> {
                             voter.pairWith(fresh, floor.log(), term);

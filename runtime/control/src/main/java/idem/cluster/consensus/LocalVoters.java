@@ -302,14 +302,14 @@ public final class LocalVoters implements AutoCloseable {
                 fellows().stream().filter(calls.heardLately()::contains).toList()));
     }
 
-    public CompletableFuture<Reply> take(VoterId offered) {
-        return open(offered, List.of());
+    public CompletableFuture<Reply> take(Request.TakeReplica offer) {
+        return open(offer.replica(), List.of(), offer.snapshotBytes());
     }
 
     /** Begins a group of one. Only one node is ever asked to in a generation, but it may be asked again. */
     public CompletableFuture<Reply> foundAlone() {
         VoterId only = VoterId.firstOfGeneration(address);
-        return everLed ? CompletableFuture.completedFuture(new Reply.Done()) : open(only, List.of(only));
+        return everLed ? CompletableFuture.completedFuture(new Reply.Done()) : open(only, List.of(only), 0);
     }
 
     @Override
@@ -319,8 +319,11 @@ public final class LocalVoters implements AutoCloseable {
         held.values().forEach(LocalVoter::close);
     }
 
-    private CompletableFuture<Reply> open(VoterId fresh, List<VoterId> first) {
+    private CompletableFuture<Reply> open(VoterId fresh, List<VoterId> first, long neededBytes) {
         return later(() -> {
+            if (!held.containsKey(fresh.id())) {
+                disk.requireRoom(neededBytes);
+            }
             LocalVoter local = heldReplica(fresh.id());
             if (held.putIfAbsent(fresh.id(), local) == null) {
                 try {

@@ -75,6 +75,9 @@ public interface Replica extends AutoCloseable {
     /** Returns a count that grows whenever a follower has taken some of this leader's log or snapshot. */
     long bytesTakenBy(VoterId follower);
 
+    /** Returns the size of its latest snapshot, which is the least room that a new replica needs. */
+    long snapshotBytes();
+
     /** Says whether it has synced its log up to an index. */
     boolean hasSynced(long index);
 

@@ -100,6 +100,9 @@ public interface VoterDisk extends AutoCloseable {
     /** Is called regularly while the node has a replica, to keep room for its log. */
     void keepRoom();
 
+    /** Fails unless a new replica could take a snapshot of this size. */
+    void requireRoom(long bytes) throws IOException;
+
     void delete(String id);
 
     /** Hears that the node has no replica left. */

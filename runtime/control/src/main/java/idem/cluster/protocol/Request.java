@@ -71,8 +71,8 @@ public sealed interface Request {
     /** Asks what a node's whole disk holds. Any other node passes it on, for an asker that can't reach that one. */
     record SurveyNode(Address node, Address asker) implements Request {}
 
-    /** Asks a node to make an empty replica, which the leader will then fill and add to the group. */
-    record TakeReplica(VoterId replica) implements Request {}
+    /** Asks a node to make an empty replica, which the leader will then fill and add to the group. It fails if the disk has no room for the leader's snapshot. */
+    record TakeReplica(VoterId replica, long snapshotBytes) implements Request {}
 
     /** Asks any node to put a request to another, for one of two voters that can't reach each other. */
     record PassOn(Address node, Request request) implements Request {}

@@ -260,7 +260,7 @@ public final class ClusterMember implements AutoCloseable {
             case Request.TakeReplica _, Request.FoundGroup _
             when who.worker() ->
                 CompletableFuture.failedFuture(new IOException(who.address() + " is a worker, and never votes"));
-            case Request.TakeReplica take -> replicas().take(take.replica());
+            case Request.TakeReplica take -> replicas().take(take);
             case Request.FoundGroup found ->
                 found.generation().equals(transport.generation())
                         ? replicas().foundAlone()

@@ -64,6 +64,7 @@ final class LedgerMachine extends BaseStateMachine {
     private final Runnable askForSnapshot;
     private volatile Ledger ledger = Ledger.EMPTY;
     private long bytesUntilSnapshot = LEAST_BYTES_PER_SNAPSHOT;
+    private volatile long snapshotBytes;
     private long nextTryIndex;
 
     /**
@@ -92,6 +93,10 @@ final class LedgerMachine extends BaseStateMachine {
         return ledger;
     }
 
+    long snapshotBytes() {
+        return snapshotBytes;
+    }
+
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
@@ -118,7 +123,9 @@ final class LedgerMachine extends BaseStateMachine {
             throw unread;
         }
         if (latest != null) {
-            ledger = LEDGERS.decode(SealedFile.read(latest.getFile().getPath()));
+            byte[] content = SealedFile.read(latest.getFile().getPath());
+            ledger = LEDGERS.decode(content);
+            snapshotBytes = content.length;
             setLastAppliedTermIndex(latest.getTermIndex());
         }
         getLifeCycle().transition(LifeCycle.State.STARTING);
@@ -166,6 +173,7 @@ final class LedgerMachine extends BaseStateMachine {
             return RaftLog.INVALID_LOG_INDEX;
         }
         SealedFile.write(file.toPath(), content);
+        snapshotBytes = content.length;
         MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
         MD5FileUtil.saveMD5File(file, digest);
         snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));

@@ -320,6 +320,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public long snapshotBytes() {
+        return machine.snapshotBytes();
+    }
+
+    @Override
     public byte[] deliver(Request.Raft call) throws IOException {
         requireSoundDisk();
         byte[] reply = rpc.deliver(call, server);

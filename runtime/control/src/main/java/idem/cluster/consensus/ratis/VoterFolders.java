@@ -328,6 +328,15 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
+    public void requireRoom(long bytes) throws IOException {
+        ballast.drawIfShort();
+        if (Files.exists(root) && root.toFile().getUsableSpace() < bytes) {
+            throw new IOException("the disk of " + root + " has no room for a replica of "
+                    + Math.ceilDiv(bytes, 1 << 20) + " MiB; delete runs, or free some space");
+        }
+    }
+
+    @Override
     public void delete(String id) {
         unlessClosed(() -> List.of(ASIDE + id, id).forEach(name -> deleteFolder(root.resolve(name))));
     }

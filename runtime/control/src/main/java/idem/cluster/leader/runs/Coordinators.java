@@ -88,6 +88,14 @@ public final class Coordinators {
 
     /** The nodes as the ordinary runs of one build see them, or as its twins do. */
     private record Pool(List<Member> live, List<Member> suspected, List<Member> bystanders) {
+        Optional<String> waitForShrinking() {
+            return !live.isEmpty() && live.stream().allMatch(Member::spared)
+                    ? Optional.of(
+                            "only voters are in service, and those of a large cluster run no shards; it waits for other nodes,"
+                                    + " and goes on with the voters if none is back within a minute")
+                    : Optional.empty();
+        }
+
         /** Leaves a run the nodes that are allotted to it, and those that still have its shards. */
         Pool narrowedTo(RunShare share, RunRecord run) {
             if (share.disks().isEmpty()) {
@@ -283,7 +291,8 @@ public final class Coordinators {
                             "the count of a run's progress", () -> progress.put(run.id(), coordinator.progress()));
                     note(
                             run.id(),
-                            blocked.map(blockedReason -> describe(blockedReason, ledger.roster()))
+                            pool.waitForShrinking()
+                                    .or(() -> blocked.map(blockedReason -> describe(blockedReason, ledger.roster())))
                                     .or(() -> rejectedBlobs.explain(run.id(), ledger.roster()))
                                     .or(() -> unconfirmed)
                                     .orElse(""));

@@ -609,7 +609,9 @@ public final class VoterReconfigurer {
 
     private CompletableFuture<Reply> sendOffer(VoterId replica) {
         CompletableFuture<Reply> answer = calls.send(
-                        replica.address(), new Request.TakeReplica(replica), Timeouts.SLOW_ANSWER)
+                        replica.address(),
+                        new Request.TakeReplica(replica, term.voter().snapshotBytes()),
+                        Timeouts.SLOW_ANSWER)
                 .copy();
         offerAnswered = answer;
         return answer;

@@ -82,7 +82,7 @@ class NeglectedReplicaTest {
         for (int offers = 1; ; offers++) {
             Leading leading = awaitLeader();
             VoterId replica = VoterId.create(leading.term(), addresses.getLast(), new Random());
-            nodes.getLast().take(replica).join();
+            nodes.getLast().take(new Request.TakeReplica(replica, 0)).join();
             List<VoterId> replicas =
                     new ArrayList<>(leading.voter().configuration().replicas());
             replicas.add(replica);

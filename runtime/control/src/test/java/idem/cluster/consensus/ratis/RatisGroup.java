@@ -134,7 +134,7 @@ abstract class RatisGroup {
 
         CompletableFuture<?> reconfigureWith(Member incoming) {
             VoterId replica = VoterId.create(voter().leadingTerm(), incoming.address, new Random());
-            incoming.replicas.take(replica).join();
+            incoming.replicas.take(new Request.TakeReplica(replica, 0)).join();
             List<VoterId> all = new ArrayList<>(voter().configuration().replicas());
             all.add(replica);
             return voter().reconfigure(voter().leadingTerm(), all);
