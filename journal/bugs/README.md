@@ -413,6 +413,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [recovery-is-advised-to-an-open-group](recovery-is-advised-to-an-open-group.md): A recovery was advised to a group that had a leader.
+- [recovery-needs-gigabytes](recovery-needs-gigabytes.md): A recovery of a million results takes about a gigabyte of the command's heap, or more.
 - [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
 - [recovery-reports-sound-results-as-lost](recovery-reports-sound-results-as-lost.md): On a sound cluster, a recovery reported saved results as being on no disk.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
@@ -582,6 +583,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stale-answers-beside-a-disk-that-knows-better](stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [stall-waits-for-a-quiet-run](stall-waits-for-a-quiet-run.md): A stall of flow control lasted for as long as any other object worked.
+- [stalled-voters-wait-out-their-timeouts](stalled-voters-wait-out-their-timeouts.md): After stalls, voters waited out their long timeouts though the leader had stepped down.
 - [starved-voters-hold-elections](starved-voters-hold-elections.md): Starved voters held elections until their timeouts had grown.
 - [status-blames-mended-disks](status-blames-mended-disks.md): `status` went on blaming disks that had been mended.
 - [status-drops-queued-requests](status-drops-queued-requests.md): `idem status` could delete queued requests.

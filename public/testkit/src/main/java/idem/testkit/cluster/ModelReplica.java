@@ -299,6 +299,13 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public void succeedResigned(long term) {
+        if (term() == term && state().log().term() == term) {
+            stand(false);
+        }
+    }
+
+    @Override
     public void close() {
         closed = true;
         stepDown();

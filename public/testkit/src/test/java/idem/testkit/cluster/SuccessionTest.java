@@ -67,6 +67,26 @@ class SuccessionTest {
         assertThat(scene.term()).isEqualTo(term + 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void votersWithLongTimeoutsDoNotWaitForThoseOnceTheLeaderHasSteppedDown(long seed) {
+        var scene = new Scene(Periods.on(2, 2), 3, seed);
+        scene.finish();
+        for (int stall = 0; stall < 4; stall++) {
+            scene.voters().forEach(voter -> scene.world.pause(voter, Scene.seconds(4.5)));
+            scene.pass(6.5);
+        }
+        List<Server> voters = scene.voters();
+        long term = scene.term();
+
+        var _ = replicasOf(List.of(scene.world.leader())).getFirst().handOver(null);
+        // Replicas that wake without a leader start again, with timeouts that suit such stalls.
+        voters.forEach(voter -> scene.world.pause(voter, Scene.seconds(6)));
+        scene.pass(6);
+
+        scene.await("a leader", 3, () -> scene.term() > term);
+    }
+
     private static List<Replica> replicasOf(List<Server> voters) {
         return voters.stream()
                 .flatMap(voter ->

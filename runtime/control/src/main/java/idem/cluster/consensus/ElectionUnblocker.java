@@ -12,6 +12,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +20,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the two states in which enough replicas are open, and Raft still elects nobody.
+ * Ends the three states in which enough replicas are open, and Raft still elects nobody, or not for long.
  *
  * <p>A leader may fall in a change of replicas, and leave the longest log on one that is leaving or not yet in. That can't
  * win, and votes for no shorter log, so it sends its own to the others.
  *
  * <p>One of two voters may have moved. Its replica opens only at its old address, and the other can commit no change without
  * it, so that one logs a new replica in its place.
+ *
+ * <p>A leader may step down when the voters' timeouts have grown to many seconds, as after stalls. Those are there to keep a leader, so one
+ * voter stands without waiting for them.
  */
 final class ElectionUnblocker {
     private record Offer(VoterId replica, LogPosition after) {}
@@ -53,6 +57,9 @@ final class ElectionUnblocker {
             boolean whole = !configuration.leavesAPair(voter.replica())
                     || configuration.replicas().stream().map(VoterId::address).noneMatch(survey.silent()::contains);
             survey.behind(voter.replica()).forEach((replica, log) -> steps.add(relay(voter, replica, log, whole)));
+            if (survey.successorOfAResignedLeader().equals(Optional.of(voter.replica()))) {
+                steps.add(stand(voter, survey.floorLog().term()));
+            }
             if (survey.isMostAdvanced(voter.replica()) && survey.electorate().contains(voter.replica())) {
                 survey.movedFellow()
                         .ifPresent(moved ->
@@ -66,6 +73,15 @@ final class ElectionUnblocker {
         return Tasks.call(
                 () -> {
                     voter.relay(to, theirs, whole);
+                    return new Reply.Done();
+                },
+                io);
+    }
+
+    private CompletableFuture<?> stand(Replica voter, long term) {
+        return Tasks.call(
+                () -> {
+                    voter.succeedResigned(term);
                     return new Reply.Done();
                 },
                 io);

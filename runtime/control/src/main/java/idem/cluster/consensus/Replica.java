@@ -120,6 +120,9 @@ public interface Replica extends AutoCloseable {
     /** Stands for election now, if it still follows that leader, instead of waiting for a timeout. It may block. */
     void succeed(Leader failed) throws IOException;
 
+    /** Does the same if its term and its last entry are still those of a leader that has stepped down, whether or not it has heard from that. */
+    void succeedResigned(long term) throws IOException;
+
     /** Blocks until the replica's files may be opened again. */
     @Override
     void close() throws IOException;

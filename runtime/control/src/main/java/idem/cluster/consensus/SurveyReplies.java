@@ -178,6 +178,25 @@ final class SurveyReplies {
         return behind;
     }
 
+    /**
+     * Picks the one replica that is to stand at once, if every voter has answered, and they show that the latest term's leader has stepped down
+     * and that nobody has stood since.
+     */
+    Optional<VoterId> successorOfAResignedLeader() {
+        VoterReport best = mostAdvanced();
+        boolean isVacant = silent().isEmpty()
+                && isOpen()
+                && !showsLeader()
+                && !best.configuration().isChanging()
+                && reports.values().stream()
+                        .allMatch(held -> held.report().term() <= best.log().term());
+        return best.configuration().replicas().stream()
+                .filter(replica -> isVacant && showsHistory() && isMostAdvanced(replica))
+                .filter(replica ->
+                        Objects.requireNonNull(reports.get(replica)).report().current())
+                .findFirst();
+    }
+
     boolean isMostAdvanced(VoterId replica) {
         NodeReport.Held held = reports.get(replica);
         return held != null && held.report().log().equals(mostAdvanced().log());

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -391,11 +392,25 @@ final class RatisReplica implements Replica {
         RaftPeerId leader = division.getInfo().getLeaderId();
         TermIndex last = lastEntry();
         if (leader != null && last != null && followed().equals(Optional.of(dead))) {
-            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                    .setServerRequest(header(leader, server.getId()))
-                    .setLeaderLastEntry(last.toProto())
-                    .build());
+            stand(leader, last);
         }
+    }
+
+    @Override
+    public void succeedResigned(long term) throws IOException {
+        DivisionInfo info = division.getInfo();
+        TermIndex last = lastEntry();
+        if (last != null && last.getTerm() == term && info.getCurrentTerm() == term) {
+            stand(Objects.requireNonNullElse(info.getLeaderId(), server.getId()), last);
+        }
+    }
+
+    /** Ratis takes this for the leader's handover, which needs no pre-vote. */
+    private void stand(RaftPeerId leader, TermIndex last) throws IOException {
+        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(header(leader, server.getId()))
+                .setLeaderLastEntry(last.toProto())
+                .build());
     }
 
     @Override
