@@ -75,6 +75,9 @@ public interface Replica extends AutoCloseable {
     /** Returns a count that grows whenever a follower has taken some of this leader's log or snapshot. */
     long bytesTakenBy(VoterId follower);
 
+    /** Returns the size of its latest snapshot, which is the least room that a new replica needs. */
+    long snapshotBytes();
+
     /** Says whether it has synced its log up to an index. */
     boolean hasSynced(long index);
 
@@ -116,6 +119,9 @@ public interface Replica extends AutoCloseable {
 
     /** Stands for election now, if it still follows that leader, instead of waiting for a timeout. It may block. */
     void succeed(Leader failed) throws IOException;
+
+    /** Does the same if its term and its last entry are still those of a leader that has stepped down, whether or not it has heard from that. */
+    void succeedResigned(long term) throws IOException;
 
     /** Blocks until the replica's files may be opened again. */
     @Override
