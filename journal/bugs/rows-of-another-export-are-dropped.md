@@ -15,7 +15,7 @@
 | has any shape | it and the next two are alike and have a figure, and no blank line sets them apart |
 | has a space after each separator, unlike the data | it begins with a value that the table has too, and could otherwise be data |
 
-**What can't be told.** One or two narrow rows such as `east,20`, whose first word is not among the next hundred rows, have just the shape of `Rows,20`.
+**What can't be told.** One or two narrow rows such as `east,20`, whose first word is not among the next hundred rows, have just the shape of `Rows,20`. [A later fix](narrow-rows-pass-as-notes.md) refuses most of those.
 
 **A title that was refused.** `Annual losses,` over `policy,loss` and `TX`, `UT`, `WA` is in order, as after `sort`. It is now a title if it has two kinds of characters that its column lacks, of capitals, small letters, digits and spaces.
 One kind would lose `New York,` over Texas and Utah. A date no longer fits a column of numbers either, so `Period,2027-01-01,2027-12-31` above a blank line is read as a note.

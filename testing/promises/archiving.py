@@ -79,7 +79,7 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
     for e in (e for e in events if "archive_must" in e):
         yield e["rc"] == e["archive_must"], "D64" if e["archive_must"] else "D63", said(e)
     for e in (e for e in events if "clients have been told of things" in e.get("err", "")):
-        # Only a command that could reach the fenced group, or the new one before its recovery had ended, may be refused.
+        # Only a command that could reach the fenced group, from its place and in its time, may be refused.
         fenced = any(f["op"] == "refusable" and e["at"] in f["places"] and f["t0"] < e["t1"] and e["t0"] < f["t1"] for f in events)
         yield bool(e.get("archive_must")) or fenced, "D64", f"a sound cluster was refused: {said(e)}"
     if refusals := [e for e in events if e.get("archive_must")]:

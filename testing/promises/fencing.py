@@ -34,8 +34,7 @@ class Fencing:
 
         began = self.lab.now()
         self.expect("D108", "a recovery behind a partition, with an archive", "cluster recover", limit=200, **new_side)
-        # The new group is behind the archive too, until the recovery has ended.
-        fenced = self.lab.note("refusable", t0=began, places=[None, *self.members])["t1"]
+        fenced = self.lab.now()
         self.expect("D109", "a deletion before the holds are confirmed", "delete", free, rc=1, says=["confirm"], **new_side)
         self.expect("D110", "the run that the other side cancelled", "results", cancelled, json=dict(phase="cancelled"), **new_side)
         self.expect("D109", "a confirmation", "retention", "off", "--confirm", **new_side)
@@ -51,7 +50,7 @@ class Fencing:
         for watcher in watchers:
             watcher.join()
         self.lab.note("fence", t0=fenced, old=old, leaders=[self.lab.address(node) for node in old])
-        self.lab.note("refusable", t0=fenced, places=[None, *old])
+        self.lab.note("refusable", t0=began, places=[None, *old])
         rejoined = self.lab.now()
         self.lab.heal(cut)
         time.sleep(15)

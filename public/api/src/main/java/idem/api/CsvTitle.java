@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,6 +19,14 @@ final class CsvTitle {
 
     /** Notes such as "Year,2027" and "Rows,2" are alike too, so a table takes more rows than those. */
     private static final int ROWS_OF_A_TABLE = 3;
+
+    /** How the labels of common notes begin. Nothing but the word tells "Rows,20" from "East,20". */
+    private static final Pattern LABEL = Pattern.compile(
+            "(?i)(as (at|of)|author|count|created|currency|date|exported|generated|month|note|period|prepared|printed"
+                    + "|quarter|record|report|row|run|sample|seed|source|title|unit|updated|version|year)s?( .*)?");
+
+    /** Labels are written so, and "east", "TX" and "P-1" are not. */
+    private static final Pattern CAPITALIZED = Pattern.compile("\\p{Lu}.*\\p{Ll}");
 
     private static final List<IntPredicate> KINDS_OF_CHARACTERS =
             List.of(Character::isUpperCase, Character::isLowerCase, Character::isDigit, Character::isSpaceChar);
@@ -116,7 +125,7 @@ final class CsvTitle {
     private boolean couldBeData(CsvHeader row, boolean setApart) {
         boolean isDividedAlike = row.separator() == header.separator();
         if (row.columns().size() < width) {
-            return couldLackColumns(row);
+            return couldLackColumns(row) || couldBeANameAndItsValue(row, setApart);
         } else if (!isDividedAlike && row.names() < 2) {
             return false;
         }
@@ -160,6 +169,38 @@ final class CsvTitle {
                                         || cells.stream().filter(Cell::isFigure).count() > 1)));
     }
 
+    /**
+     * A narrow row such as "east,20" has the shape of a note. It is data unless its first cell is a common label or a column's name,
+     * or the table could make no use of it. A blank line or another separator speaks for a note, so then it must look more like data.
+     */
+    private boolean couldBeANameAndItsValue(CsvHeader row, boolean setApart) {
+        List<Cell> cells = cellsOf(row);
+        String first = row.columns().getFirst().strip();
+        int[] read = required.stream()
+                .mapToInt(name -> Spellings.matching(header.columns(), name)[0])
+                .toArray();
+        boolean hasAValue = cells.stream()
+                        .anyMatch(cell -> cell.isFigure() && IntStream.of(read).anyMatch(at -> mayHold(at, cell)))
+                || IntStream.of(read).noneMatch(this::hasFigures);
+        if (below.isEmpty()
+                || isAlone(cells)
+                || !hasAValue
+                || LABEL.matcher(first).matches()
+                || Spellings.matching(header.columns(), first).length > 0) {
+            return false;
+        }
+        boolean isWrittenAlike = IntStream.range(0, width).anyMatch(column -> isWrittenLike(column, first));
+        if (setApart || row.separator() != header.separator()) {
+            return isWrittenAlike && !CAPITALIZED.matcher(first).lookingAt();
+        }
+        return isWrittenAlike || cells.size() >= read.length;
+    }
+
+    /** {@return whether a column has such cells, and every kind of character that this one has} */
+    private boolean isWrittenLike(int column, String text) {
+        return mayHold(column, Cell.of(text)) && kindsUnknownTo(column, text) == 0;
+    }
+
     /** {@return whether the first of some rows are alike, and have a figure, as those of a table with any other columns would} */
     private boolean beginsATable(List<CsvHeader> rows) {
         List<Cell> cells = cellsOf(rows.getFirst());
@@ -183,15 +224,17 @@ final class CsvTitle {
 
     /** "Annual losses" has two kinds of characters that TX and UT lack. "New York" has only one that Texas and Utah do. */
     private boolean beginsUnlikeItsColumn(CsvHeader row) {
-        return KINDS_OF_CHARACTERS.stream()
-                        .filter(kind -> firstCellHas(kind, row.columns())
-                                && textsBelow.stream().noneMatch(texts -> firstCellHas(kind, texts)))
-                        .count()
-                > 1;
+        return kindsUnknownTo(0, row.columns().getFirst()) > 1;
     }
 
-    private static boolean firstCellHas(IntPredicate character, List<String> row) {
-        return row.getFirst().strip().chars().anyMatch(character);
+    private long kindsUnknownTo(int column, String text) {
+        return KINDS_OF_CHARACTERS.stream()
+                .filter(kind -> has(kind, text) && textsBelow.stream().noneMatch(texts -> has(kind, texts.get(column))))
+                .count();
+    }
+
+    private static boolean has(IntPredicate character, String cell) {
+        return cell.strip().chars().anyMatch(character);
     }
 
     /** Sorting brings just the rows with an empty cell to the top, so that none like them is left below. Capitals don't count, or any title would come first. */

@@ -62,6 +62,18 @@ class CsvTitleTest {
             region loss      ! 1 ! east,2027-01-02,20/nregion,date,unit,loss/nsouth,2027-01-03,EUR,3
             region loss      ! 2 ! zone,amount/neast,20/nnorth,7/nwest,1/nregion,date,loss/nsouth,2027-01-03,3
             region loss      ! 1 ! New York,/nregion,loss/nTexas,1/nUtah,3
+            region loss      ! 1 ! east,20/nregion,date,loss/nsouth,2027-01-03,3
+            region loss      ! 1 ! East,20/nWest,7/nregion,date,loss/nSouth,2027-01-03,3
+            region loss      ! 1 ! New York,20/nregion,date,loss/nTX,2027-01-03,3
+            region loss      ! 2 ! Rows,2/neast,20/nregion,date,loss/nsouth,2027-01-03,3
+            region date loss ! 1 ! East,20/nregion,date,loss/nSouth,2027-01-03,3
+            region date loss ! 1 ! east,2027-01-02/nregion,date,loss/nsouth,2027-01-03,3
+            region loss      ! 1 ! east,20/n/nregion,date,loss/nsouth,2027-01-03,3
+            region loss      ! 1 ! UT,20/n/nregion,date,loss/nTX,2027-01-03,3
+            region loss      ! 1 ! east;20/nregion,date,loss/nsouth,2027-01-03,3
+            region loss      ! 1 ! 20,east/nregion,date,loss/nsouth,2027-01-03,3
+            region loss      ! 1 ! east,20/nid,region,loss/nP-1,south,3
+            policy peril     ! 1 ! a,flood/npolicy,zone,peril/nb,north,wind
             """)
     void refusesARowThatCouldBeData(String columns, int line, String text) {
         assertThatThrownBy(() -> open(text, columns))
@@ -96,6 +108,24 @@ class CsvTitleTest {
     void passesOverATitleOrNotes(String title) {
         assertThat(open(title + "/n" + CLAIMS, "region date loss").numbers("loss"))
                 .containsExactly(100, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Rows,20",
+                "Year,2027/nExported at,2027-01-08",
+                "Claims report/nVersion,3",
+                "Analyst,Ann",
+                "Checked,2027-01-08",
+                "Deductible,500/n",
+                "Deductible:,500",
+                "Claims;2027"
+            })
+    void alsoIfTheirLabelsAreWrittenLikeTheTablesValues(String notes) {
+        assertThat(open(notes + "/nregion,date,loss/nNorth,2027-01-01,100", "region loss")
+                        .numbers("loss"))
+                .containsExactly(100);
     }
 
     @Test

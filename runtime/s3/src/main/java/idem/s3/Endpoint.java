@@ -2,7 +2,6 @@ package idem.s3;
 
 import idem.s3.BucketException.Kind;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -78,12 +78,11 @@ final class Endpoint {
 
     /** Tries a request again after a failure that may pass. The {@code purpose} follows the words "could not". */
     <T> T send(String purpose, Function<S3Client, T> request) throws IOException {
+        var answer = new FutureTask<>(() -> request.apply(client));
+        Thread.startVirtualThread(answer);
         try {
-            return request.apply(client);
+            return Requests.await(answer);
         } catch (SdkException e) {
-            if (Thread.currentThread().isInterrupted()) {
-                throw new InterruptedIOException("interrupted");
-            }
             throw new BucketException(
                     "could not " + purpose + " at " + address.getAuthority() + " (" + withoutKeys(troubleIn(e)) + "); "
                             + adviceOn(e),

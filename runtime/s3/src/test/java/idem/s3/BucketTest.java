@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -17,8 +18,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -269,6 +273,27 @@ class BucketTest {
         bucket().delete("a");
 
         assertThat(received).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anInterruptEndsARequestToASilentServerAtOnce(boolean hasBegunItsAnswer) throws Exception {
+        var isSilent = new CompletableFuture<Boolean>();
+        answers.add(exchange -> {
+            if (hasBegunItsAnswer) {
+                exchange.sendResponseHeaders(206, 3);
+                exchange.getResponseBody().write('a');
+                exchange.getResponseBody().flush();
+            }
+            var _ = isSilent.completeOnTimeout(true, 1, TimeUnit.SECONDS);
+        });
+        var read = new FutureTask<>(() -> bucket().read("a", 0, 3));
+        Thread caller = Thread.ofPlatform().daemon().start(read);
+        isSilent.join();
+
+        caller.interrupt();
+
+        assertThatThrownBy(() -> read.get(15, TimeUnit.SECONDS)).hasCauseInstanceOf(InterruptedIOException.class);
     }
 
     private Bucket bucket() throws BucketException {

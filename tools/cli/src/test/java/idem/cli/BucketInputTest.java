@@ -276,6 +276,17 @@ class BucketInputTest {
     }
 
     @Test
+    void aClientWithoutKeysArchivesTheInputByWayOfTheNodes() throws Exception {
+        byte[] claims = put("in/claims", ChunkedBlob.CHUNK_BYTES + 7);
+        found(1);
+        Path archive = root.resolve("archive");
+
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--archive", archive);
+
+        assertThat(archive.resolve("inputs").resolve(Sha256.of(claims))).hasBinaryContent(claims);
+    }
+
+    @Test
     void aSubmitterReadsNoPlaceOfAnothersThoughItIsCachedAndRemembered() throws Exception {
         byte[] secret = put("bob/salaries", 500);
         put("in/claims", new byte[500]);

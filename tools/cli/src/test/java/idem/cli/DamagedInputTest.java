@@ -46,6 +46,15 @@ class DamagedInputTest {
         assertThatThrownBy(() -> values(file.toByteArray())).isInstanceOf(InvalidInputException.class);
     }
 
+    @Test
+    @OpenBug(name = "damaged-input-can-look-whole", symptom = "Expecting code to raise a throwable")
+    void orBeginsWithARowThatIsWrittenJustAsANoteIs() throws IOException {
+        var file = new ByteArrayOutputStream();
+        addMember(file, "East,20\n\nregion,date,value\nNorth,2027-01-01,40\n");
+
+        assertThatThrownBy(() -> values(file.toByteArray())).isInstanceOf(InvalidInputException.class);
+    }
+
     private static void addMember(ByteArrayOutputStream file, String rows) throws IOException {
         try (var member = new GZIPOutputStream(file)) {
             member.write(rows.getBytes(UTF_8));
@@ -53,6 +62,7 @@ class DamagedInputTest {
     }
 
     private static double[] values(byte[] file) {
-        return Table.open(new MemoryInput(Map.of("t.csv.gz", file)), "t.csv").numbers("value");
+        return Table.open(new MemoryInput(Map.of("t.csv.gz", file)), "t.csv", "value")
+                .numbers("value");
     }
 }

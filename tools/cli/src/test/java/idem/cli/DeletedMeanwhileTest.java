@@ -2,17 +2,31 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cli.archive.Archive;
 import idem.cli.archive.Archiver;
 import idem.cli.archive.ObjectStore;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Checks;
+import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.InputNotes;
+import idem.cluster.ledger.RunOptions;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
+import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import idem.examples.hello.Hello;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Commands that have no need of a run that has been deleted. */
@@ -84,6 +98,33 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         assertThat(Invocation.of(submit).exitCode())
                 .as("the exit code of the retry without the file")
                 .isEqualTo(2);
+    }
+
+    @Test
+    @OpenBug(name = "old-key-retry-after-a-deletion", symptom = "so its input can't be compared; use `idem wait 2`")
+    void aRetryOfARunThatAnEarlierVersionSubmittedGoesOnToo() throws Exception {
+        found(1, archive());
+        idem(0, "submit", "hello");
+        try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
+            Reply.Watched first = client.listing(1);
+            var asBefore = new InputNotes(List.of(first.status().identity()), Map.of(), List.of(), "");
+            var hashes = new InputHashes(
+                    first.results().stream().collect(Collectors.toMap(SavedResult::name, SavedResult::sha256)));
+            client.submit(
+                    client.drawIdentity(),
+                    new RunOptions("", "nightly", 0).with(Checks.SPOT).with(asBefore),
+                    "hello",
+                    Verifier.check(ProgramSource.ofClass(Hello.class), MemoryInput.EMPTY),
+                    new byte[0],
+                    () -> hashes,
+                    _ -> {});
+        }
+        assertThat(idem(0, "submit", "hello", "--input-from=1", "--key=nightly"))
+                .contains("had that key already");
+        idem(0, "delete", 1);
+
+        assertThat(idem(0, "submit", "hello", "--input-from=1", "--key=nightly"))
+                .contains("had that key already");
     }
 
     @Test

@@ -94,7 +94,7 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
 
         new ArchiveWitness(ObjectStore.at(archive().toString()), ClusterConfig.load(cluster()), Setting.UNSET).fence();
 
-        assertThat(idem(1, "hold", 1)).contains("a recovery has not ended");
+        assertThat(idem(1, "hold", 1)).contains("a recovery has not ended").doesNotContain("restored");
     }
 
     @Test

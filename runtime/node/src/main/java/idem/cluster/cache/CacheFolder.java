@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +45,9 @@ final class CacheFolder {
     /** The size of each run's folder, by its name, from the least recently used on. It is null until it is first needed. */
     private @Nullable SequencedMap<String, Long> sizes;
 
+    /** The names of the runs whose files have lacked room since this process began. Any thread may read it. */
+    private final Set<String> cutShort = ConcurrentHashMap.newKeySet();
+
     CacheFolder(Path root, LongSupplier freeBytes) {
         this.root = root;
         this.freeBytes = freeBytes;
@@ -59,6 +63,7 @@ final class CacheFolder {
             trim(nameOf(run), CacheDisk.REPLIES, allowed - most / 64);
         }
         if (usedBytes() > allowed) {
+            cutShort.add(nameOf(run));
             log.report("the disk has no room to remember more tasks");
             return;
         }
@@ -68,6 +73,7 @@ final class CacheFolder {
                 Files.createDirectories(root.resolve(nameOf(run))).resolve(name))) {
             out.write(content);
         } catch (IOException e) {
+            cutShort.add(nameOf(run));
             log.report("can't remember tasks in " + root + ": " + e.getClass().getSimpleName());
         }
     }
@@ -83,12 +89,19 @@ final class CacheFolder {
 
     void delete(String run) {
         deleteNamed(nameOf(run));
+        cutShort.remove(nameOf(run));
+    }
+
+    /** Says whether any of a run's files was turned away or deleted for lack of room. Any thread may ask. */
+    boolean hasLackedRoomFor(String run) {
+        return cutShort.contains(nameOf(run));
     }
 
     /** Deletes all but the given runs. */
     void retain(Stream<String> runs) {
-        if (!sizes().isEmpty()) {
+        if (!sizes().isEmpty() || !cutShort.isEmpty()) {
             Set<String> kept = namesOf(runs);
+            cutShort.retainAll(kept);
             List.copyOf(sizes().keySet()).stream()
                     .filter(name -> !kept.contains(name))
                     .forEach(this::deleteNamed);
@@ -117,6 +130,7 @@ final class CacheFolder {
         long used = usedBytes();
         for (String name : used > allowed ? List.copyOf(sizes().keySet()) : List.<String>of()) {
             if (used > allowed && !spared.contains(name)) {
+                cutShort.add(name);
                 used -= sizes().getOrDefault(name, 0L);
                 deleteNamed(name);
             }
@@ -133,6 +147,7 @@ final class CacheFolder {
             if (excess > 0 && file.getName().endsWith(ending)) {
                 long bytes = file.length();
                 if (file.delete()) {
+                    cutShort.add(name);
                     excess -= bytes;
                     sizes().merge(name, -bytes, Long::sum);
                 }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each of a node's hosts its {@link TaskCache}, over one {@link CacheFolder}. It is thread-safe, and only closing it blocks. */
 public final class NodeCache implements AutoCloseable {
+    /** The counter that is 1 if this disk has lacked room for what the run's bases remembered. */
+    public static final String BASES_CUT_SHORT = "bases_cut_short";
+
     private static final Duration REVIEW_GAP = Duration.ofSeconds(2);
 
     /** The disk's index has heard of a run by so long after the run has left the view. */
@@ -39,6 +42,8 @@ public final class NodeCache implements AutoCloseable {
 
     private static final int READERS = 4;
     private static final int MOST_TALLIES = 1_000;
+
+    private record Counted(Tally tally, List<String> sources) {}
 
     private final CacheFolder folder;
     private final Supplier<Collection<NodeRecord>> nodes;
@@ -54,7 +59,7 @@ public final class NodeCache implements AutoCloseable {
 
     private final ThreadPoolExecutor readers = poolOf(READERS);
     private final AtomicLong unwrittenBytes = new AtomicLong();
-    private final SequencedMap<Long, Tally> tallies = new LinkedHashMap<>();
+    private final SequencedMap<Long, Counted> tallies = new LinkedHashMap<>();
     private volatile @Nullable View view;
 
     /** Takes a live view of the identities of the runs that this disk knows, without the deleted ones. */
@@ -96,14 +101,19 @@ public final class NodeCache implements AutoCloseable {
                 new RunDisk(identity, use.sources()),
                 CacheSettings.of(
                         Build.describe(), use.remembers(), !use.sources().isEmpty(), use.rechecks(), heapBytes),
-                tallyOf(run),
+                tallyOf(run, use.sources()),
                 loop.random().nextLong());
     }
 
     /** Returns what this process has counted of one of its latest runs, also after its end. */
     public synchronized Map<String, Long> counters(long run) {
-        Tally tally = tallies.get(run);
-        return tally == null ? Map.of() : tally.counters();
+        Counted counted = tallies.get(run);
+        if (counted == null) {
+            return Map.of();
+        }
+        Map<String, Long> counters = new HashMap<>(counted.tally.counters());
+        counters.put(BASES_CUT_SHORT, counted.sources.stream().anyMatch(folder::hasLackedRoomFor) ? 1L : 0L);
+        return counters;
     }
 
     public void deleted(String identity) {
@@ -133,8 +143,8 @@ public final class NodeCache implements AutoCloseable {
         return pool;
     }
 
-    private synchronized Tally tallyOf(long run) {
-        Tally tally = tallies.computeIfAbsent(run, _ -> new Tally());
+    private synchronized Tally tallyOf(long run, List<String> sources) {
+        Tally tally = tallies.computeIfAbsent(run, _ -> new Counted(new Tally(), sources)).tally;
         if (tallies.size() > MOST_TALLIES) {
             tallies.pollFirstEntry();
         }

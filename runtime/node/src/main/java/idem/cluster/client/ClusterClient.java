@@ -318,6 +318,12 @@ public final class ClusterClient implements AutoCloseable {
         return listing(run).results();
     }
 
+    /** Does the same, but lists none if a recovery has since given that run's number to another. */
+    public List<SavedResult> resultsOf(RunStatus run) {
+        Reply.Watched listing = listing(run.id());
+        return listing.status().identity().equals(run.identity()) ? listing.results() : List.of();
+    }
+
     /** Returns a run's status, with all the results that it had saved by then. */
     public Reply.Watched listing(long run) {
         return watcher.listing(run);

@@ -271,7 +271,8 @@ final class LeaderClient {
                     throw stale;
                 }
                 if (endOfRecovery.hasPassed()) {
-                    overdue(String.valueOf(stale.getMessage()));
+                    overdue("a recovery has not ended, as its fence in the archive shows;"
+                            + " if none is under way, start every node, and run `idem cluster recover` again");
                     endOfRecovery.restart();
                 }
                 pause(FENCE_PAUSE);
@@ -447,12 +448,6 @@ final class LeaderClient {
         config.founders().stream()
                 .limit(MOST_NAMED)
                 .forEach(node -> probes.put(node, calls.send(node, new Request.WhyNoLeader(), Timeouts.ANSWER)));
-        String nodes = probes.entrySet().stream()
-                .map(probe -> probe.getValue()
-                        .handle((_, failure) ->
-                                failure == null ? probe.getKey() + " is up" : trouble(probe.getKey(), failure))
-                        .join())
-                .collect(Collectors.joining(", "));
         for (CompletableFuture<Reply> probe : probes.values()) {
             if (probe.exceptionally(_ -> SILENCE).join() instanceof Reply.Refused(String why)) {
                 return "no leader answered in " + patience.toSeconds() + " s: " + why;
@@ -461,12 +456,21 @@ final class LeaderClient {
         List<Address> up = probes.keySet().stream()
                 .filter(node -> !Objects.requireNonNull(probes.get(node)).isCompletedExceptionally())
                 .toList();
-        String awaited = probes.values().stream()
+        List<String> reasons = probes.values().stream()
                 .map(probe -> probe.exceptionally(_ -> SILENCE).join())
                 .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
-                .filter(why -> up.stream().noneMatch(node -> advisesGivingUp(why, node)))
+                .toList();
+        String awaited = reasons.stream()
+                .filter(why -> up.stream().noneMatch(node -> takesForDown(why, node)))
                 .findFirst()
                 .orElse("");
+        String nodes = probes.entrySet().stream()
+                .map(probe -> probe.getValue()
+                        .handle((_, failure) -> failure == null
+                                ? describeUp(probe.getKey(), reasons)
+                                : trouble(probe.getKey(), failure))
+                        .join())
+                .collect(Collectors.joining(", "));
         String found = "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited;
         return awaited.contains("`idem cluster recover")
                 ? found
@@ -475,9 +479,15 @@ final class LeaderClient {
                         + " only if some are lost for good, see `idem cluster recover`";
     }
 
-    /** The voters may be cut off from a node that this client reaches. */
-    private static boolean advisesGivingUp(String why, Address node) {
-        return Pattern.compile("--destroyed (\\S+,)?" + Pattern.quote(node.toString()) + "[,`]")
+    private static String describeUp(Address node, List<String> reasons) {
+        boolean isMissed = reasons.stream().anyMatch(why -> takesForDown(why, node));
+        return node + " is up" + (isMissed ? " but still starting or cut off" : "");
+    }
+
+    /** The voters may not hear a node that this client reaches. */
+    private static boolean takesForDown(String why, Address node) {
+        return Pattern.compile("(start the nodes at \\[|--destroyed )([^\\]`]+, ?)?" + Pattern.quote(node.toString())
+                        + "[,`\\]]")
                 .matcher(why)
                 .find();
     }

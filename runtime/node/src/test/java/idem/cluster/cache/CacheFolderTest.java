@@ -71,6 +71,18 @@ class CacheFolderTest {
     }
 
     @Test
+    void itKnowsWhichRunsHaveLackedRoom() {
+        CacheFolder folder = open();
+        Stream.of("evicted", "trimmed", "whole", "late").forEach(run -> folder.add(run, "1", FILE, List.of()));
+        folder.add("refused", "1", FILE, List.of("trimmed", "whole", "late"));
+        room = 8_000;
+        folder.shrink(List.of("trimmed", "whole", "late"));
+
+        assertThat(Stream.of("evicted", "trimmed", "whole", "late", "refused").filter(folder::hasLackedRoomFor))
+                .containsExactly("evicted", "trimmed", "refused");
+    }
+
+    @Test
     void aTapeTakesThePlaceOfItsOwnRunsReplies() {
         CacheFolder folder = open();
         folder.add("base", "1.replies", FILE, List.of());

@@ -68,6 +68,18 @@ class ClientMemoryTest {
         assertThat(memory().read()).containsExactlyInAnyOrder(one, other);
     }
 
+    @Test
+    void anInterruptIsNoFaultOfTheFolder() {
+        Thread.currentThread().interrupt();
+        try {
+            memory().replace(List.of(), new LedgerPosition(0, 1, 5));
+        } finally {
+            Thread.interrupted();
+        }
+
+        assertThat(warnings).isEmpty();
+    }
+
     /** A file in the folder's place keeps even root from writing. */
     @Test
     void withoutAFolderAClientWarnsOnceAndRemembersWhileItLives() throws IOException {

@@ -99,6 +99,25 @@ class LateAnswerTest {
         }
     }
 
+    @Test
+    void aNodeThatAnswersIsNotSaidToNeedStarting() throws IOException {
+        Address address = FreePorts.onLoopback(1).getFirst();
+        ClusterConfig config = ClusterConfig.onLoopback(List.of(address));
+        try (Transport node = Transport.listen(config, address, 1, false);
+                Transport client = Transport.client(config)) {
+            new Calls(node)
+                    .serve(request -> CompletableFuture.completedFuture(
+                            request instanceof Request.WhyNoLeader
+                                    ? new Reply.NotYet("start the nodes at [127.0.0.1:1, " + address + "]")
+                                    : new Reply.Redirect(null)));
+            var line = new LeaderClient(config, new Calls(client), client.loop(), Duration.ofSeconds(1));
+
+            assertThat(catchThrowable(line::status))
+                    .hasMessageContaining(address + " is up but still starting or cut off")
+                    .hasMessageNotContaining("start the nodes");
+        }
+    }
+
     /** That is how a cluster's start is awaited. Each answer takes longer than the patience and two timeouts. */
     @Test
     void anImpatientClientThatKeepsAskingLearnsHowLongAnswersTake() throws IOException {

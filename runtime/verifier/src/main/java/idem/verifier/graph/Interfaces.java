@@ -164,6 +164,9 @@ public final class Interfaces {
                 flaw.path(),
                 leak
                         ? "hand references and publishers to constructors in the wiring, where the check sees them"
+                                + (isKotlins(culprit)
+                                        ? "; if the interface is sealed, compile it with -jvm-target 17 or later, which records that"
+                                        : "")
                         : adviceOn(culprit)));
     }
 
@@ -171,13 +174,18 @@ public final class Interfaces {
         if (culprit instanceof Class<?> type
                 && !type.isRecord()
                 && Modifier.isFinal(type.getModifiers())
-                && type.getClassLoader() instanceof ProgramLoader loader
-                && loader.sourceOf(type).endsWith(".kt")) {
+                && isKotlins(type)) {
             return "make " + type.getSimpleName()
                     + " a data class that extends no class, and has all its fields as vals in its constructor";
         }
         return "use primitives, strings, big numbers and enums, or records, sealed interfaces of records,"
                 + " arrays, List, Set, Map, Optional and Future of them, with every type argument given";
+    }
+
+    private static boolean isKotlins(Type culprit) {
+        return culprit instanceof Class<?> type
+                && type.getClassLoader() instanceof ProgramLoader loader
+                && loader.sourceOf(type).endsWith(".kt");
     }
 
     void refuse(RefusalCode code, String location, String problem, String advice) {

@@ -40,9 +40,14 @@ final class SumsText {
             .map(SumsText::wholeLines)
             .toList();
 
+    /** What {@code gpg --clearsign} puts before and after a text. The signature is not checked. */
+    private static final String SIGNED = "-----BEGIN PGP SIGNED MESSAGE-----(?:\\r?\\nHash: .*)?"
+            + "|-----BEGIN PGP SIGNATURE-----(?s:.*?)-----END PGP SIGNATURE-----";
+
     /** Comments, blank lines, and what certutil and PowerShell put around their entries. */
     private static final Pattern NO_ENTRY = wholeLines(
-            "#.*|[- \\t]*|CertUtil: -hashfile command completed successfully\\.|\\W*Algorithm\\W+Hash\\W+Path[\" ]*");
+            SIGNED
+                    + "|#.*|[- \\t]*|CertUtil: -hashfile command completed successfully\\.|\\W*Algorithm\\W+Hash\\W+Path[\" ]*");
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\nr])");
 

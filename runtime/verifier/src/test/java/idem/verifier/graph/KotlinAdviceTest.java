@@ -34,10 +34,17 @@ class KotlinAdviceTest {
                 .doesNotContain("data class");
     }
 
+    /** For Java 8, Kotlin writes a sealed interface as a plain one. */
+    @Test
+    void norIsAJavaInterfaceToldOfKotlinsTarget() throws IOException {
+        assertThat(refusalIfCompiledFrom("Claims.kt")).contains("-jvm-target 17");
+        assertThat(refusalIfCompiledFrom("Claims.java")).contains("Peril").doesNotContain("-jvm-target");
+    }
+
     private String refusalIfCompiledFrom(String source) throws IOException {
         Path jar = folder.resolve(source + ".jar");
         try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
-            for (Class<?> type : List.of(KotlinAdviceTest.class, Claims.class, Claim.class, Book.class)) {
+            for (Class<?> type : List.of(KotlinAdviceTest.class, Claims.class, Claim.class, Peril.class, Book.class)) {
                 var node = new ClassNode();
                 new ClassReader(type.getName()).accept(node, 0);
                 node.sourceFile = source;
@@ -55,14 +62,16 @@ class KotlinAdviceTest {
 
     public static final class Claim {}
 
+    public interface Peril {}
+
     public interface Book {
-        void take(Claim claim);
+        void take(Claim claim, Peril peril);
     }
 
     public static final class Claims implements Program {
         @Override
         public void wire(Wiring wiring) {
-            var _ = wiring.create("book", Book.class, _ -> {});
+            var _ = wiring.create("book", Book.class, (_, _) -> {});
         }
     }
 }

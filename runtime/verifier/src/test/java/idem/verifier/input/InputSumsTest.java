@@ -34,6 +34,8 @@ class InputSumsTest {
                 "@  in/other\n@  in/" + FILE + "\n",
                 "@  /home/ann/in/" + FILE + "\n",
                 "@  claims/zu\u0308rich 1.CSV\n",
+                "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA512\n\n@  " + FILE
+                        + "\n-----BEGIN PGP SIGNATURE-----\nComment: a-b\n\niHUEARYKAB0WIQ+/\n=k3Zq\n-----END PGP SIGNATURE-----\n",
                 "SHA256 (" + FILE + ") = @\n",
                 "SHA2-256(" + FILE + ")= @\n",
                 "\uFEFF%  .\\" + ON_WINDOWS + "\r\n",

@@ -62,28 +62,33 @@ public final class DraftFile implements AutoCloseable {
     /** Begins a draft that goes when it is closed, or when the process exits. */
     public static DraftFile in(Path folder) throws IOException {
         Path path = folder.resolve(PREFIX + UUID.randomUUID() + SUFFIX);
-        var draft = new DraftFile(path, FileChannel.open(path, CREATE_NEW, WRITE), false);
+        var draft = new DraftFile(path, FileChannel.open(path, CREATE_NEW, READ, WRITE), false);
         OPEN.add(path);
         return draft;
     }
 
-    /** Opens a draft that stays until it has been given its name, with whatever an earlier process wrote under the same key. */
+    /**
+     * Opens a draft that stays until it has been given its name, with whatever an earlier process wrote under the same key. If another
+     * command is writing that one, this begins a draft as {@link #in} does, and does not wait for a process that may be stopped.
+     */
     public static DraftFile resumable(Path folder, String key) throws IOException {
         Path path = folder.toRealPath().resolve(PREFIX + key + SUFFIX);
         if (!RESUMED.add(path)) {
-            throw new FileSystemException(path.toString(), null, "another command is fetching it");
+            return in(folder);
         }
         try {
             FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
-            if (channel.tryLock() == null) {
-                channel.close();
-                throw new FileSystemException(path.toString(), null, "another process is fetching it");
+            // The other command may have ended between the two steps, and made this file its result.
+            if (channel.tryLock() != null && Files.exists(path, NOFOLLOW_LINKS)) {
+                return new DraftFile(path, channel, true);
             }
-            return new DraftFile(path, channel, true);
+            channel.close();
         } catch (IOException | RuntimeException e) {
             RESUMED.remove(path);
             throw e;
         }
+        RESUMED.remove(path);
+        return in(folder);
     }
 
     /** Gives a file new content, whole or not at all. */

@@ -1,16 +1,20 @@
 package idem.cli.archive;
 
+import idem.s3.Requests;
 import idem.verifier.input.FileContent;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Moves many objects, or many pieces of one, at once. Only a few pieces are in the heap at a time. */
@@ -59,24 +63,29 @@ public final class Transfers {
         });
     }
 
-    /** Takes a few items at a time, and keeps their order. */
+    /**
+     * Takes a few items at a time, and keeps their order. A failure or an interrupt ends the steps that are under way. The JDK's
+     * {@code mapConcurrent} would ignore an interrupt until every item is through.
+     */
     public static <T, R> List<R> map(Stream<T> items, Step<T, R> step) throws IOException {
-        try {
-            return items.gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, item -> {
-                        try {
-                            return step.apply(item);
-                        } catch (IOException e) {
-                            throw new UncheckedIOException(e);
-                        }
-                    }))
-                    .toList();
-        } catch (UncheckedIOException e) {
-            throw Objects.requireNonNull(e.getCause());
-        } catch (RuntimeException e) {
-            if (e.getCause() instanceof Error wrapped) {
-                throw wrapped;
+        List<R> done = new ArrayList<>();
+        Queue<Future<R>> coming = new ArrayDeque<>();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (Iterator<T> rest = items.iterator(); rest.hasNext(); ) {
+                    T item = rest.next();
+                    coming.add(threads.submit(() -> step.apply(item)));
+                    if (coming.size() == AT_ONCE) {
+                        done.add(Requests.await(coming.remove()));
+                    }
+                }
+                while (!coming.isEmpty()) {
+                    done.add(Requests.await(coming.remove()));
+                }
+            } finally {
+                threads.shutdownNow();
             }
-            throw e;
         }
+        return done;
     }
 }

@@ -1,5 +1,6 @@
 package idem.cli.report;
 
+import idem.cluster.cache.NodeCache;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Reuse;
 import idem.cluster.protocol.RunStatus;
@@ -35,7 +36,9 @@ public record ReuseReport(Reuse reuse, SkipReport skipping, Collection<Map<Strin
             return "nothing is reused, since " + Table.printable(reuse.whyNot());
         }
         boolean ranNoTasks = isCounted() && sum(Tally.REUSED) + sum(Tally.COMPUTED) == 0;
-        return ranNoTasks && skipping.whyNot().isEmpty() ? objects() : tasks() + "; " + objects();
+        long full = sum(NodeCache.BASES_CUT_SHORT);
+        return (ranNoTasks && skipping.whyNot().isEmpty() ? objects() : tasks() + "; " + objects())
+                + (full == 0 ? "" : "; nodes whose disks had no room for all of the base's work: " + full);
     }
 
     /** Lists the first few objects that differ from the base's, a line each. */
@@ -85,6 +88,7 @@ public record ReuseReport(Reuse reuse, SkipReport skipping, Collection<Map<Strin
                 ? json.put(Tally.REUSED, sum(Tally.REUSED))
                         .put(Tally.COMPUTED, sum(Tally.COMPUTED))
                         .put(Tally.RECHECKED, sum(Tally.RECHECKED))
+                        .put(NodeCache.BASES_CUT_SHORT, sum(NodeCache.BASES_CUT_SHORT))
                         .put("spared_seconds", sum(Tally.SPARED_MS) / 1e3)
                 : json;
     }

@@ -16,15 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ public final class OutOption {
     private @Nullable RemoteOut remote;
     private Clearing clearing = () -> {};
 
-    private final Map<String, SavedResult> saved = new HashMap<>();
+    private KnownResults saved = new KnownResults(List.of(), List::of);
     private final Set<String> written = ConcurrentHashMap.newKeySet();
 
     private final Map<String, DraftFile> unfinished = new HashMap<>();
@@ -53,6 +52,10 @@ public final class OutOption {
     /** Writes part of a file. */
     interface Writing {
         void into(DraftFile draft) throws IOException;
+    }
+
+    private interface Visit {
+        void of(String name) throws IOException;
     }
 
     /** Clears away what must not stay beside a result. */
@@ -65,9 +68,14 @@ public final class OutOption {
         clearing = step;
     }
 
-    /** Lets {@link #prepare} accept a folder that has some of these results already. */
+    /** Lets the folder have some of these results already. */
     public void mayHold(List<SavedResult> results) {
-        results.forEach(result -> saved.put(result.name(), result));
+        mayHold(results, List::of);
+    }
+
+    /** Does the same for a run that may save more. {@code lister} is asked whenever the folder has a name that is not among them. */
+    public void mayHold(List<SavedResult> results, Supplier<List<SavedResult>> lister) {
+        saved = new KnownResults(results, lister);
     }
 
     /** Says whether the folder has a result by now. */
@@ -80,15 +88,15 @@ public final class OutOption {
         remote = isRemote() ? Setup.attempt(() -> new RemoteOut(place, saved)) : null;
         try {
             Files.createDirectories(local());
-            for (String name : filesUnder(foldersOf(saved.keySet()))) {
-                if (holds(local().resolve(name), saved.get(name))) {
+            forEachFile(saved::needFolder, name -> {
+                if (holds(name)) {
                     written.add(name);
-                } else if (!DraftFile.isDraft(name)) {
+                } else {
                     throw CommandException.badUsage(local() + " is not empty"
-                            + (saved.isEmpty() ? "" : ", and its " + name + " is not a result of this run")
-                            + "; remove it, or give --out a new folder");
+                            + (saved.isEmpty() ? "" : ", and its " + name + saved.objectionTo(name))
+                            + "; give --out a new folder");
                 }
-            }
+            });
         } catch (IOException e) {
             throw FileTrouble.ofPlace(
                     e,
@@ -130,6 +138,10 @@ public final class OutOption {
     /** Does the same for a large result, whose draft may have been left by an earlier attempt, and is left for a later one. */
     void resume(SavedResult result, Writing rest) throws IOException {
         Path file = fileOf(result.name());
+        if (holds(result.name(), result.sha256())) {
+            written.add(result.name());
+            return;
+        }
         try (var draft = DraftFile.resumable(
                 local(), Sha256.of((result.sha256() + result.name()).getBytes(StandardCharsets.UTF_8)))) {
             rest.into(draft);
@@ -148,17 +160,17 @@ public final class OutOption {
 
     /** Makes the results outlive a power cut, and refuses a folder that another writer has mixed its own into. */
     public void finish() throws IOException {
-        Set<String> folders = foldersOf(written);
+        Set<String> folders = KnownResults.foldersOf(written);
         for (String inner : folders) {
             DraftFile.syncFolder(local().resolve(inner));
         }
         DraftFile.syncFolder(local().resolve(".."));
-        for (String name : filesUnder(folders)) {
-            if (WiredPublisher.isResultName(name) && !written.contains(name)) {
+        forEachFile(inner -> folders.contains(inner) || saved.needFolder(inner), name -> {
+            if (WiredPublisher.isResultName(name) && !written.contains(name) && !holds(name)) {
                 throw CommandException.runFailed("something else has written " + name + " among the results in "
                         + local() + "; give each run a folder of its own");
             }
-        }
+        });
         if (remote != null) {
             remote.upload();
         }
@@ -215,11 +227,7 @@ public final class OutOption {
         try {
             place(draft, name);
         } catch (FileAlreadyExistsException taken) {
-            Path file = local().resolve(name);
-            // The real path has the spelling of the file that is there, which may differ in its capitals.
-            if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
-                    || !file.toRealPath().endsWith(name)
-                    || !Sha256.of(file).equals(sha256.get())) {
+            if (!holds(name, sha256.get())) {
                 throw taken;
             }
             written.add(name);
@@ -231,40 +239,33 @@ public final class OutOption {
                 new FileSystemException(file.toString(), null, FileTrouble.reason(trouble)).initCause(trouble);
     }
 
-    /** Lists the folders that some results need, each with its closing slash. The outermost is the empty string. */
-    private static Set<String> foldersOf(Set<String> results) {
-        Set<String> folders = new TreeSet<>(Set.of(""));
-        for (String name : results.stream().filter(WiredPublisher::isResultName).toList()) {
-            for (int slash = name.indexOf('/'); slash >= 0; slash = name.indexOf('/', slash + 1)) {
-                folders.add(name.substring(0, slash + 1));
-            }
-        }
-        return folders;
-    }
-
-    /** Lists all else that is in those of some folders that exist. A link is listed, and not followed. */
-    private List<String> filesUnder(Set<String> folders) throws IOException {
-        List<String> names = new ArrayList<>();
+    /** Visits all but drafts and the folders that are {@code wanted}, and goes into those. A link is visited, and not followed. */
+    private void forEachFile(Predicate<String> wanted, Visit visit) throws IOException {
         for (Queue<String> unread = new ArrayDeque<>(List.of("")); !unread.isEmpty(); ) {
             String inner = unread.remove();
             try (Stream<Path> files = Files.list(local().resolve(inner))) {
                 for (Path file : files.toList()) {
                     String name = inner + file.getFileName();
-                    if (folders.contains(name + "/") && Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+                    if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS) && wanted.test(name + "/")) {
                         unread.add(name + "/");
-                    } else {
-                        names.add(name);
+                    } else if (!DraftFile.isDraft(name)) {
+                        visit.of(name);
                     }
                 }
             }
         }
-        return names;
     }
 
-    private static boolean holds(Path file, @Nullable SavedResult result) throws IOException {
-        return result != null
-                && Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
-                && Files.size(file) == result.size()
-                && Sha256.of(file).equals(result.sha256());
+    private boolean holds(String name) throws IOException {
+        Optional<SavedResult> result = saved.find(name);
+        return result.isPresent() && holds(name, result.get().sha256());
+    }
+
+    /** The real path has the spelling of the file that is there, which may differ in its capitals. */
+    private boolean holds(String name, String sha256) throws IOException {
+        Path file = local().resolve(name);
+        return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+                && file.toRealPath().endsWith(name)
+                && Sha256.of(file).equals(sha256);
     }
 }

@@ -27,21 +27,22 @@ public final class RemoteOut {
 
     private final ObjectStore parent;
     private final String name;
+    private final KnownResults saved;
     private final ScratchFolder scratch;
     private final Set<String> held = new HashSet<>();
 
     /** Refuses a prefix that has anything but some of the {@code saved} results. */
-    RemoteOut(Path place, Map<String, SavedResult> saved) throws IOException {
+    RemoteOut(Path place, KnownResults saved) throws IOException {
+        this.saved = saved;
         if (place.getNameCount() <= PARTS_OF_A_BUCKETS_PATH) {
             throw CommandException.badUsage("--out needs a prefix within the bucket, as in s3://BUCKET/results");
         }
         parent = ObjectStore.at(String.valueOf(place.getParent()));
         name = String.valueOf(place.getFileName());
         for (ObjectStore.Item item : parent.list(name + "/")) {
-            SavedResult result = saved.get(item.key().substring(name.length() + 1));
-            if (result == null || !holds(item, result)) {
-                throw CommandException.badUsage(parent + "/" + item.key()
-                        + " is not a result of this run; remove it, or give --out a new prefix");
+            if (!isAResult(item)) {
+                throw CommandException.badUsage(
+                        parent + "/" + item.key() + saved.objectionTo(nameOf(item)) + "; give --out a new prefix");
             }
             held.add(item.key());
         }
@@ -111,13 +112,23 @@ public final class RemoteOut {
     private Set<String> requireOnly(Set<String> keys) throws IOException {
         Set<String> there = new HashSet<>();
         for (ObjectStore.Item item : parent.list(name + "/")) {
-            if (!keys.contains(item.key())) {
+            if (keys.contains(item.key())) {
+                there.add(item.key());
+            } else if (!isAResult(item)) {
                 throw CommandException.runFailed("something else has written " + parent + "/" + item.key()
                         + " among the results; give each run a prefix of its own");
             }
-            there.add(item.key());
         }
         return there;
+    }
+
+    private String nameOf(ObjectStore.Item item) {
+        return item.key().substring(name.length() + 1);
+    }
+
+    private boolean isAResult(ObjectStore.Item item) throws IOException {
+        Optional<SavedResult> result = saved.find(nameOf(item));
+        return result.isPresent() && holds(item, result.get());
     }
 
     private boolean holds(ObjectStore.Item item, SavedResult result) throws IOException {

@@ -107,7 +107,7 @@ public final class ResultsCommand extends Subcommand {
         json.nameRun(status.id(), status.identity());
         List<SavedResult> results = listing.results();
         if (out != null) {
-            out.mayHold(results);
+            out.mayHold(results, () -> client.resultsOf(status));
         }
         manifest.belongTo(status.identity());
         manifest.prepare(out);

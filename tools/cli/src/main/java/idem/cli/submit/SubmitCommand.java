@@ -151,6 +151,7 @@ public final class SubmitCommand extends Subcommand {
                         inputFrom.isGiven() && twinOf == null && !booking.key().isEmpty()
                                 ? runWithKey(booking, client)
                                 : Optional.empty();
+                keyed.ifPresent(run -> requireComparable(run, client));
                 if (inputFrom.isGiven()) {
                     List<InputSource> read = keyed.map(
                                     run -> run.origin().booking().notes().sources())
@@ -176,6 +177,20 @@ public final class SubmitCommand extends Subcommand {
             return submit(check.join(), booking, client, hashes);
         } finally {
             program.passedCode().cancel(false);
+        }
+    }
+
+    /** Version 0.3.0 did not record which files an earlier run gave, so a file that a retry lacks may as well have been the user's. */
+    private static void requireComparable(RunStatus keyed, ClusterClient client) {
+        InputNotes notes = keyed.origin().booking().notes();
+        if (notes.sources().isEmpty()
+                && !client.outline(notes.fromRuns().toArray(String[]::new)).runs().stream()
+                        .map(RunStatus::identity)
+                        .toList()
+                        .containsAll(notes.fromRuns())) {
+            throw CommandException.badUsage("run " + keyed.id()
+                    + " has that key, but an earlier version submitted it and a run"
+                    + " that it read is gone, so its input can't be compared; use `idem wait " + keyed.id() + "`");
         }
     }
 
@@ -248,7 +263,9 @@ public final class SubmitCommand extends Subcommand {
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
-            runWithKey(booking, client).map(run -> client.results(run.id())).ifPresent(out::mayHold);
+            out.mayHold(
+                    List.of(),
+                    () -> runWithKey(booking, client).map(client::resultsOf).orElse(List.of()));
         }
         manifest.prepare(out, program);
         Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster, client) : Optional.empty();

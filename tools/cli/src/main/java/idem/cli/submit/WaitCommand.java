@@ -12,6 +12,7 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -66,7 +67,7 @@ public final class WaitCommand extends ClientCommand {
         deadline.hear(found);
         json.nameRun(found.id(), found.identity());
         if (out != null) {
-            out.mayHold(client.results(found.id()));
+            out.mayHold(List.of(), () -> client.resultsOf(found));
         }
         manifest.prepare(out);
         SubmittedRun waited = SubmittedRun.found(client, found);

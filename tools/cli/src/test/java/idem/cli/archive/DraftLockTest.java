@@ -1,7 +1,6 @@
 package idem.cli.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,8 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two writers of one draft could truncate it under each other, and leave a result with a hole. */
 class DraftLockTest {
-    private static final String REFUSAL = "is fetching it";
-
     @TempDir
     Path folder;
 
@@ -21,7 +18,7 @@ class DraftLockTest {
         private OtherProcess() {}
 
         static void main(String[] arguments) throws IOException {
-            DraftFile.resumable(Path.of(arguments[0]), "key").close();
+            System.out.print("found " + overwrite(Path.of(arguments[0])));
         }
     }
 
@@ -46,14 +43,25 @@ class DraftLockTest {
     }
 
     @Test
-    void aRefusedCommandOfTheSameProcessLeavesTheDraftLocked() throws IOException {
-        try (var _ = DraftFile.resumable(folder, "key")) {
-            assertThatThrownBy(() -> DraftFile.resumable(folder.resolve("."), "key"))
-                    .hasMessageContaining(REFUSAL);
+    void aSecondCommandOfAnyProcessGetsADraftOfItsOwn() throws IOException {
+        try (var first = DraftFile.resumable(folder, "key")) {
+            first.write(new byte[10_000]);
 
-            assertThat(outputOf(OtherProcess.class)).contains(REFUSAL);
+            assertThat(overwrite(folder.resolve("."))).isZero();
+            assertThat(outputOf(OtherProcess.class)).isEqualTo("found 0");
         }
-        DraftFile.resumable(folder, "key").close();
+        assertThat(folder.toFile().list()).hasSize(1);
+        assertThat(overwrite(folder)).isEqualTo(10_000);
+    }
+
+    /** Returns how many bytes the draft had. */
+    private static int overwrite(Path folder) throws IOException {
+        try (var draft = DraftFile.resumable(folder, "key")) {
+            int found = draft.read(1 << 20).length;
+            draft.keepOnly(0);
+            draft.write(new byte[1]);
+            return found;
+        }
     }
 
     private String outputOf(Class<?> main) throws IOException {

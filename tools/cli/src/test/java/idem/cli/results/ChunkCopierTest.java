@@ -2,6 +2,7 @@ package idem.cli.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.client.ClusterException;
@@ -87,11 +88,52 @@ class ChunkCopierTest {
     void anotherFileInAResultsFolderIsRefusedAndSoIsALinkInItsPlace(@TempDir Path elsewhere) throws IOException {
         Path inner = Files.createDirectory(folder.resolve("a"));
         Path other = Files.createFile(inner.resolve("notes.txt"));
-        assertThatThrownBy(this::out).hasMessageContaining("a/notes.txt is not a result of this run");
+        assertThatThrownBy(this::out)
+                .hasMessageContaining("a/notes.txt is not a result of this run, as far as that has now got")
+                .hasMessageNotContaining("remove");
 
         Files.delete(other);
         Files.createSymbolicLink(inner.resolve("b"), elsewhere);
         assertThatThrownBy(this::out).hasMessageContaining("a/b is not a result of this run");
+    }
+
+    @Test
+    void aSecondCommandFetchesALargeResultWhileTheFirstIsStuckInIt() throws IOException {
+        OutOption second = out();
+
+        ChunkCopier.copy(
+                RESULT,
+                chunk -> {
+                    if (chunk.equals(CHUNKS.getLast())) {
+                        assertThatCode(() -> ChunkCopier.copy(RESULT, this::fetch, second))
+                                .doesNotThrowAnyException();
+                    }
+                    return fetch(chunk);
+                },
+                out());
+
+        assertThat(second.has(RESULT.name())).isTrue();
+        assertThat(folder.resolve(RESULT.name())).hasContent(TEXT);
+        assertThat(folder.toFile().list()).containsExactly("a");
+    }
+
+    @Test
+    void aResultThatAnotherCommandHasFetchedSinceThisOneListedThemIsNotForeign() throws IOException {
+        OutOption before = outThatListsLate();
+        ChunkCopier.copy(RESULT, this::fetch, out());
+
+        before.finish();
+        assertThat(outThatListsLate().has(RESULT.name())).isTrue();
+
+        Files.writeString(folder.resolve(RESULT.name()), "other bytes");
+        assertThatThrownBy(before::finish).hasMessageContaining("something else has written a/b/c.txt");
+    }
+
+    private OutOption outThatListsLate() {
+        OutOption out = CommandLine.populateCommand(new OutOption(), "--out", folder.toString());
+        out.mayHold(List.of(), () -> List.of(RESULT));
+        out.prepare();
+        return out;
     }
 
     private void breakOffAtTheLastChunk() {
