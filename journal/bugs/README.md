@@ -40,6 +40,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [chain-of-several-homes-is-forgotten-slowly](chain-of-several-homes-is-forgotten-slowly.md): A chain of large values with several homes was forgotten at one value a commit.
 - [charset-without-a-name](charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
 - [check-accepts-what-cannot-travel](check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
+- [check-accepts-what-fails-later](check-accepts-what-fails-later.md): The check accepts some programs that then fail.
 - [check-calls-a-constant-map](check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
 - [checkpoint-age-shows-zero](checkpoint-age-shows-zero.md): A checkpoint's age showed as 0 while no node with shards answered.
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
@@ -139,6 +140,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-futures-stall-checkpoint](forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [found-left-on-begins-a-second-cluster](found-left-on-begins-a-second-cluster.md): `--found` that was left on began a second cluster.
 - [founder-that-missed-the-start-counts-as-lost](founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
+- [full-cache-is-silent](full-cache-is-silent.md): A full disk cost a what-if its reuse, and only a node's log said so.
 - [full-disk-cannot-be-removed-after-a-hold](full-disk-cannot-be-removed-after-a-hold.md): A node with a full disk could not be removed after a hold.
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-is-blamed-on-the-caller](full-disk-is-blamed-on-the-caller.md): A full disk under `--out` was reported as bad usage.
@@ -648,6 +650,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-kills-a-drained-node](up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
 - [up-starts-a-removed-node](up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
 - [up-then-recover-in-a-copy-founds-again](up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
+- [upgrade-fails-a-run](upgrade-fails-a-run.md): An upgrade can fail a run that is under way.
 - [upgrade-turns-a-finished-base-into-a-failed-run](upgrade-turns-a-finished-base-into-a-failed-run.md): A rolling upgrade turned a finished base into a failed run.
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
@@ -667,6 +670,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
 - [verify-refuses-an-upgraded-example](verify-refuses-an-upgraded-example.md): `verify` refused a sound run of an example that had gone through an upgrade.
 - [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
+- [verify-refuses-old-sound-runs](verify-refuses-old-sound-runs.md): `verify` can't confirm some sound runs of an earlier release.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.

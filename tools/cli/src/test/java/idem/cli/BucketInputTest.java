@@ -279,7 +279,7 @@ class BucketInputTest {
     void aClientWithoutKeysArchivesTheInputByWayOfTheNodes() throws Exception {
         byte[] claims = put("in/claims", ChunkedBlob.CHUNK_BYTES + 7);
         found(1);
-        Path archive = root.resolve("archive");
+        Path archive = Files.createDirectory(root.resolve("archive"));
 
         as("ann", 0, "submit", jar, "--input=s3://runs/in", "--archive", archive);
 

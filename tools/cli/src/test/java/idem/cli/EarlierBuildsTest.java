@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.bugs.OpenBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,6 +84,15 @@ class EarlierBuildsTest {
                         .out())
                 .contains("the run failed, but the reference's succeeds", "different: ");
         assertThat(verifyChanged("rally", manifest).out()).contains("the program rally is not the hello");
+    }
+
+    @Test
+    @OpenBug(name = "verify-refuses-old-sound-runs", symptom = "though it gives every result the same bytes")
+    void aPipelineOfTheLastReleaseIsConfirmed() throws IOException {
+        Invocation verify =
+                Invocation.of("verify", FROZEN.resolve("piped.jar"), "--manifest", write(frozen("cc2d95a9", "piped")));
+
+        assertThat(verify.exitCode()).as(verify.out()).isZero();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package idem.testkit.libraries;
 
+import idem.bugs.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.testkit.simulation.Simulation;
@@ -52,6 +53,58 @@ class TravelTest {
                 .singleElement()
                 .asString()
                 .startsWith("not-a-value");
+    }
+
+    @Test
+    void aTreeWithALambdaIsRefusedAlsoIfItComesThroughAFieldAndAMethod() throws IOException {
+        assertThat(object("names = byLength(); sink.take(names);").refusals())
+                .singleElement()
+                .asString()
+                .startsWith("not-a-value");
+    }
+
+    @Test
+    void butNotIfWhatIsSentIsAnother() throws IOException {
+        assertThat(object("names = byLength(); names = new LinkedHashSet<>(names); sink.take(names);")
+                        .refusals())
+                .isEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "check-accepts-what-fails-later", symptom = "Expecting actual not to be empty")
+    void aTreeWithALambdaIsRefusedAlsoIfItComesOutOfAList() throws IOException {
+        assertThat(object("sink.take(List.of(byLength()).getFirst());").refusals())
+                .isNotEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "check-accepts-what-fails-later", symptom = "Expecting actual not to be empty")
+    void soIsAFunctionThatCapturesAListOfReferences() throws IOException {
+        assertThat(object("var all = List.of(sink); Idem.task(Job::run, new Job(n -> n + all.size())).get();")
+                        .refusals())
+                .isNotEmpty();
+    }
+
+    private Compiled object(String request) throws IOException {
+        return new Compiled(folder, """
+                package model;
+                import idem.api.*;
+                import java.util.*;
+                public class Main implements Program {
+                    interface Sink { void take(Set<String> names); }
+                    interface Start { void go(); }
+                    record Job(idem.api.data.Fn<Integer, Integer> step) { int run() { return step.apply(1); } }
+                    static final class Source implements Start {
+                        final Sink sink;
+                        Set<String> names;
+                        Source(Sink sink) { this.sink = sink; }
+                        static Set<String> byLength() { return new TreeSet<>(Comparator.comparing(String::length)); }
+                        public void go() { %s }
+                    }
+                    public void wire(Wiring wiring) {
+                        wiring.create("source", Start.class, new Source(wiring.create("sink", Sink.class, _ -> {}))).go();
+                    }
+                }""".formatted(request));
     }
 
     private Compiled sending(String element, String type, int count) throws IOException {
