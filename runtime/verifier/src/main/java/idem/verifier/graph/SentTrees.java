@@ -17,40 +17,49 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Refuses a call that can send nothing but a sorted map or set with a lambda for its comparator, wherever that was made. An executor
- * would refuse that only once the run got there, as it does if the call may also send something else, or the tree is inside a value.
+ * Refuses a method that makes a sorted map or set with a lambda for its comparator, and sends it. An executor would refuse
+ * that only once the run got there, as it does for a tree that came from a field or from another method.
  */
 public final class SentTrees {
     private static final Set<String> TREES = Set.of("java/util/TreeMap", "java/util/TreeSet");
 
+    private final ClassNode owner;
+    private final MethodNode method;
     private final Interfaces interfaces;
     private final Origins origins;
 
     /** The instructions that allocate such trees. */
-    private final Set<Place> trees = new HashSet<>();
+    private final List<AbstractInsnNode> trees = new ArrayList<>();
 
-    private SentTrees(Origins origins, Interfaces interfaces) {
+    private SentTrees(ClassNode owner, MethodNode method, Origins origins, Interfaces interfaces) {
+        this.owner = owner;
+        this.method = method;
         this.interfaces = interfaces;
         this.origins = origins;
     }
 
     /** Judges the reachable methods, once {@code interfaces} has judged every object's interface. */
     public static void judge(Origins origins, Interfaces interfaces) {
-        new SentTrees(origins, interfaces).judge();
+        Set<MethodNode> judged = new HashSet<>();
+        for (Place place : origins.code()) {
+            if (givesAComparator(place.instruction()) && judged.add(place.method())) {
+                new SentTrees(place.owner(), place.method(), origins, interfaces).judge();
+            }
+        }
     }
 
     private void judge() {
-        for (Place place : origins.code()) {
-            if (givesAComparator(place.instruction())
-                    && origins.local(place, 1).stream().allMatch(this::isLambda)) {
-                trees.addAll(origins.local(place, 2));
+        for (AbstractInsnNode instruction : method.instructions) {
+            if (givesAComparator(instruction)
+                    && operand(instruction, 1).stream().allMatch(this::isLambda)) {
+                trees.addAll(operand(instruction, 2));
             }
         }
-        for (Place place : trees.isEmpty() ? List.<Place>of() : origins.code()) {
-            if (sendsATree(place)) {
+        for (AbstractInsnNode instruction : method.instructions) {
+            if (sendsATree(instruction)) {
                 interfaces.refuse(
                         RefusalCode.NOT_A_VALUE,
-                        place.location(),
+                        new Place(owner, method, instruction).location(),
                         "a sorted map or set is sent, and its comparator is a lambda",
                         Misuse.FOR_A_COMPARATOR);
             }
@@ -64,48 +73,48 @@ public final class SentTrees {
                 && call.desc.equals("(Ljava/util/Comparator;)V");
     }
 
-    private boolean isLambda(Place producer) {
-        if (!(producer.instruction() instanceof MethodInsnNode call && call.owner.equals("java/util/Comparator"))) {
-            return producer.instruction() instanceof InvokeDynamicInsnNode;
+    private boolean isLambda(AbstractInsnNode producer) {
+        if (!(producer instanceof MethodInsnNode call && call.owner.equals("java/util/Comparator"))) {
+            return producer instanceof InvokeDynamicInsnNode;
         }
         return call.name.startsWith("comparing")
                 || call.name.startsWith("thenComparing")
-                || (call.name.equals("reversed")
-                        && origins.local(producer, 1).stream().allMatch(this::isLambdaAtOnce));
+                || (call.name.equals("reversed") && operand(call, 1).stream().allMatch(this::isLambdaAtOnce));
     }
 
     /** Does not look behind a second {@code reversed}, which in a loop could be the same one. */
-    private boolean isLambdaAtOnce(Place producer) {
-        return !(producer.instruction() instanceof MethodInsnNode call && call.name.equals("reversed"))
-                && isLambda(producer);
+    private boolean isLambdaAtOnce(AbstractInsnNode producer) {
+        return !(producer instanceof MethodInsnNode call && call.name.equals("reversed")) && isLambda(producer);
     }
 
-    private boolean sendsATree(Place place) {
-        if (place.instruction().getOpcode() == Opcodes.ARETURN) {
-            String signature = place.method().name + place.method().desc;
-            return place.owner().interfaces.stream().anyMatch(type -> interfaces.isRequest(type, signature))
-                    && origins.local(place, 1).stream()
-                            .anyMatch(producer -> producer.instruction() instanceof MethodInsnNode call
+    private boolean sendsATree(AbstractInsnNode instruction) {
+        if (instruction.getOpcode() == Opcodes.ARETURN) {
+            return owner.interfaces.stream().anyMatch(type -> interfaces.isRequest(type, method.name + method.desc))
+                    && operand(instruction, 1).stream()
+                            .anyMatch(producer -> producer instanceof MethodInsnNode call
                                     && call.owner.equals("idem/api/Future")
                                     && call.name.equals("of")
-                                    && isATree(producer, 1));
-        }
-        if (!(place.instruction() instanceof MethodInsnNode call)) {
+                                    && isATree(call, 1));
+        } else if (!(instruction instanceof MethodInsnNode call)) {
             return false;
+        } else if (SpawnSite.isSpawn(call.owner, call.name)) {
+            return isATree(call, 1);
+        } else {
+            return interfaces.isRequest(call.owner, call.name + call.desc)
+                    && IntStream.rangeClosed(1, Type.getArgumentCount(call.desc))
+                            .anyMatch(fromTop -> isATree(call, fromTop));
         }
-        if (SpawnSite.isSpawn(call.owner, call.name)) {
-            return isATree(place, 1);
-        }
-        Type[] parameters = Type.getArgumentTypes(call.desc);
-        return interfaces.isRequest(call.owner, call.name + call.desc)
-                && IntStream.rangeClosed(1, parameters.length)
-                        .filter(fromTop -> parameters[parameters.length - fromTop].getSort() == Type.OBJECT)
-                        .anyMatch(fromTop -> isATree(place, fromTop));
+    }
+
+    private boolean isATree(AbstractInsnNode instruction, int fromTop) {
+        List<AbstractInsnNode> producers = operand(instruction, fromTop);
+        return !producers.isEmpty() && trees.containsAll(producers);
     }
 
     /** An instruction that can't be reached has no operands. */
-    private boolean isATree(Place use, int fromTop) {
-        List<Place> producers = origins.all(use, fromTop);
-        return !producers.isEmpty() && trees.containsAll(producers);
+    private List<AbstractInsnNode> operand(AbstractInsnNode instruction, int fromTop) {
+        return origins.local(new Place(owner, method, instruction), fromTop).stream()
+                .map(Place::instruction)
+                .toList();
     }
 }
