@@ -370,6 +370,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pattern-drops-gzipped-and-capital-parts](pattern-drops-gzipped-and-capital-parts.md): A pattern left out a part that was gzipped, or had other capitals.
+- [pattern-passes-over-an-unfinished-part](pattern-passes-over-an-unfinished-part.md): A pattern passed over `part-2.tmp`, and a folder read conversions beside their originals.
 - [pattern-still-drops-packed-parts](pattern-still-drops-packed-parts.md): A pattern still left out some packed parts.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
@@ -382,6 +383,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [protobuf-gets-no-verdict](protobuf-gets-no-verdict.md): The check gave no verdict on a program that used protobuf.
 - [python-client-submits-a-renamed-folders-input](python-client-submits-a-renamed-folders-input.md): The Python client submitted the input of a working folder that had been renamed away.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
+- [python-key-is-refused-after-the-upgrade](python-key-is-refused-after-the-upgrade.md): After the upgrade, Python's retry with a key was refused for a float such as 1.125.
 - [python-number-gains-an-exponent](python-number-gains-an-exponent.md): The Python client added an exponent to a number.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
@@ -505,6 +507,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
 - [row-constructors-escape-the-static-state-check](row-constructors-escape-the-static-state-check.md): The check of static state skipped the constructors that Idem calls.
 - [rows-of-another-export-are-dropped](rows-of-another-export-are-dropped.md): Rows with another separator or fewer columns were still taken for a title.
+- [rows-sorted-by-a-later-column-are-dropped](rows-sorted-by-a-later-column-are-dropped.md): After `sort` by a later column, the rows above the header were dropped.
 - [run-fails-for-a-stopped-runs-memory](run-fails-for-a-stopped-runs-memory.md): A run failed for the memory that a stopped run's thread still held.
 - [rows-above-a-header-are-dropped-as-a-title](rows-above-a-header-are-dropped-as-a-title.md): Rows of data above a CSV header were dropped as a title.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.

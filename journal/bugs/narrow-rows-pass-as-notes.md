@@ -14,6 +14,8 @@
 | is right above the header | it has fewer cells than the program has columns, and no column is written like its first cell |
 | is above a blank line, or has another separator | its first cell is a capitalized word, or no column is written like it |
 
+[A later fix](rows-sorted-by-a-later-column-are-dropped.md) did the same for all rows.
+
 **Options.** Refusing every narrow row with a figure needs no list of labels, but refuses `Year,2027`, which people do save and the release read.
 Judging only by capitals passes `East,20` over `North`. The list can only spare a refusal, and a label that it lacks costs a colon.
 
@@ -22,4 +24,4 @@ So has a row whose first cell is one of those labels, or one that is both too sh
 
 **Cost.** `Deductible,500` right above a header now needs a colon, `# ` or a blank line. Only rows above a header are judged, so reading takes as long as before.
 
-**Test.** `CsvTitleTest.refusesARowThatCouldBeData`, whose last twelve cases failed without the fix, and `alsoIfTheirLabelsAreWrittenLikeTheTablesValues`.
+**Test.** `CsvTitleTest.refusesARowThatCouldBeData`, twelve of whose cases failed without the fix, and `alsoIfTheirLabelsAreWrittenLikeTheTablesValues`.

@@ -11,6 +11,6 @@ So a table with semicolons or decimal commas still gets `2.125e0`, which is the 
 
 **Test.** `test_a_number_arrives_as_it_was_written_where_that_has_one_reading`. `test_a_number_has_one_reading_beside_decimal_commas` had no decimal comma in its input, and now has.
 
-**Cost.** A retry with the `key` of an earlier build's run has other settings if it has such a number.
+**Cost.** A retry with the `key` of an earlier build's run had other settings if it had such a number, until [that was fixed](python-key-is-refused-after-the-upgrade.md).
 
 **Why the exponent stays there.** A later tester saw it again beside decimal commas. The caller gave a number, and the program gets that number with its digits, also if it parses the text itself. Only the wiring knows whether it will ask for text, and the table's hash is part of the input that it is wired from. A caller who means text gives a string, which is never changed.

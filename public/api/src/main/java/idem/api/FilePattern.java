@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * it matches. As with a single name, capitals and an added {@code .gz} don't count, but they do in a partition's value.
  */
 final class FilePattern {
+    private static final Pattern PIECES = Pattern.compile("(?=[*/])|(?<=[*/])");
+
     private final String path;
     private final Pattern asWritten;
     private final List<Pattern> asFolded;
@@ -19,9 +21,9 @@ final class FilePattern {
 
     FilePattern(String name) {
         path = name.endsWith("/") ? name.substring(0, name.length() - 1) : name;
-        asWritten = compile(path, "(?:/.*)?");
-        asFolded = List.of(compile(folded(path), "()(?:\\.gz)?"), compile(folded(path + "/"), "(.*)"));
-        folders = compile(folded(path.substring(0, path.lastIndexOf('/') + 1)), "");
+        asWritten = compile(path, path, "(?:/.*)?");
+        asFolded = List.of(compileFolded(path, "()(?:\\.gz)?"), compileFolded(path + "/", "(.*)"));
+        folders = compileFolded(path.substring(0, path.lastIndexOf('/') + 1), "");
     }
 
     boolean matches(String file) {
@@ -51,6 +53,11 @@ final class FilePattern {
         return !folder.isEmpty() && folders.matcher(folded(folder)).matches();
     }
 
+    /** {@return whether the name's last part has an ending} A file such as {@code t.R} beside the folder {@code t} is nothing of the table's. */
+    boolean endsInAnEnding() {
+        return path.lastIndexOf('.') > path.lastIndexOf('/');
+    }
+
     /** {@return what the name says of the folder or file at some depth, which is nothing below its own end} */
     String nameAt(int depth) {
         String[] names = path.split("/", -1);
@@ -71,7 +78,20 @@ final class FilePattern {
         return folded.toString();
     }
 
-    private static Pattern compile(String path, String ending) {
-        return Pattern.compile(Pattern.quote(path).replace("*", "\\E([^/]*)\\Q") + ending, Pattern.DOTALL);
+    /** What follows a star may lie in a partition's value, where a folded path keeps its capitals. */
+    private static Pattern compileFolded(String path, String ending) {
+        return compile(folded(path), path, ending);
+    }
+
+    /** Each piece between stars and slashes may be spelled as in either path. */
+    private static Pattern compile(String path, String other, String ending) {
+        String[] pieces = PIECES.split(path, -1);
+        String[] others = PIECES.split(other, -1);
+        String regex = IntStream.range(0, pieces.length)
+                .mapToObj(at -> pieces[at].equals("*")
+                        ? "([^/]*)"
+                        : "(?>" + Pattern.quote(pieces[at]) + "|" + Pattern.quote(others[at]) + ")")
+                .collect(Collectors.joining());
+        return Pattern.compile(regex + ending, Pattern.DOTALL);
     }
 }

@@ -39,6 +39,23 @@ final class TableFiles {
 
     private static final Pattern UNREADY = Pattern.compile("(?i)(?=\\.)(" + PACKED + ")?(" + UNFINISHED + ")?$");
 
+    private static final Pattern UNFINISHED_FOLDER = Pattern.compile("(?is)[^=]*(?:" + UNFINISHED + "|\\.part)/");
+
+    /** The endings of what is no part, though it is named like one: backups, parts that were switched off, and documents about them. */
+    private static final Pattern OF_NO_PART =
+            Pattern.compile("(?i)(?:[~#]|[._-](?:bak|backup|orig|old|sw[op]|off|disabled|ignored?|skip"
+                    + "|md5|sha\\d*|sig|asc|dvc|lock|log|done|ok|idx|tbi|meta|metadata|schema|manifest|csvt|prj"
+                    + "|json|jsonl|ya?ml|toml|xml|md|html?|pdf|png|jpe?g|svg|docx?|xls[xmb]?|ods|py|r|sql|sh|ipynb))$");
+
+    /** A pattern that names one of these formats leaves the others out on purpose. */
+    private static final List<String> TABLE_ENDINGS = Stream.of(".csv", ".tsv", ".txt", ".parquet")
+            .flatMap(ending -> Stream.of(ending, ending + ".gz"))
+            .toList();
+
+    /** Where a file's or a folder's name says that it is a table. Whatever follows that is no part of the table's own name. */
+    private static final Pattern FORMAT =
+            Pattern.compile("(?:\\.(?:snappy|zstd|gz|gzip|lz4|brotli))?\\.(?:csv|tsv|txt|parquet)(?![a-z0-9])");
+
     /** The folders and files that other readers of tables pass over, and editors' backups. */
     private static final Pattern ASIDE =
             Pattern.compile("(?is)(?:\\.|~\\$|_tmp\\.).*|_[^=]*/|.*(?:~|#|\\.(?:bak|orig|old))/?");
@@ -47,26 +64,42 @@ final class TableFiles {
     private static final String IN_NO_VALUE = "(?<!=[^/]{0,255}(?=[^/]{0,255}/))";
 
     /** What file managers, browsers, shared drives and converters change in the name of a copy. */
-    private static final Pattern COPY = Pattern.compile("(?<=^|/)copy of |(?=[ _(.])"
-            + "(?: - (?:copy|kopie|copie|copia)|[ _]copy(?: \\d+)?| ?\\((?:[^()/]* )?copy(?: [-\\d ]+)?\\)|\\.sync-conflict-[-\\w]+)++(?=[./]|$)"
+    private static final Pattern COPY = Pattern.compile("(?<=^|/)(?:copy of |tmp_(?![^/]*=))|(?=[ _(.-])"
+            + "(?:-copy\\d*|[-_.](?:backup|bak|tmp)| - (?:copy|kopie|copie|copia)|[ _]copy(?: \\d+)?| ?\\((?:[^()/]* )?copy(?: [-\\d ]+)?\\)|\\.sync-conflict-[-\\w]+)++(?=[./]|$)"
             + IN_NO_VALUE + "|(?:\\.(?:csv|tsv|txt|parquet|parq|pq|snappy|gz))++$");
 
     /** Browsers, macOS and wget number the copies of what they have. Parts that all have such a number are a series. */
     private static final Pattern COPYS_NUMBER = Pattern.compile("(?i)(?=[ (.])(?: ?\\(\\d{1,3}\\)(?=[./]|$)"
             + IN_NO_VALUE + "| [2-9](?=\\.[^/]*$)|(?=\\.\\d)(?<=\\.(?:" + FORMATS + "))\\.[1-9]\\d?$)");
 
+    /** How {@code split} and writers of parts count on after a file's ending. */
+    private static final Pattern PIECE = Pattern.compile("[^/]*\\d|[._-](?:part[._-]?)?(?!gz)[a-z]{2}(?:\\.gz)?$");
+
     private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
 
     private final FilePattern pattern;
     private final List<String> parts;
 
+    /** The parts' {@link #identity identities}, and the same without their numbers. */
+    private final Set<String> found;
+
+    private final Set<String> series;
+
     private TableFiles(Input input, String name) {
         List<String> files = input.files();
         pattern = new FilePattern(name);
         parts = files.stream().filter(this::couldBePart).toList();
+        found = parts.stream().map(TableFiles::identity).collect(Collectors.toSet());
+        series = found.stream().map(TableFiles::seriesOf).collect(Collectors.toSet());
         refuseUnfinished(input, files);
+        if (name.contains("*")) {
+            files.stream()
+                    .filter(file -> !pattern.matches(file) && !isMarker(file))
+                    .forEach(this::refuseIfLeftOut);
+        }
         parts.forEach(this::refuseIfAside);
         refuseCopies();
+        refuseOtherForms();
     }
 
     static List<String> matching(Input input, String name) {
@@ -87,14 +120,16 @@ final class TableFiles {
     }
 
     private boolean couldBePart(String file) {
-        return pattern.matches(file) && !MARKER.matcher(file).find() && !FileNames.isChecksumList(file);
+        return pattern.matches(file) && !isMarker(file);
+    }
+
+    private static boolean isMarker(String file) {
+        return MARKER.matcher(file).find() || FileNames.isChecksumList(file);
     }
 
     /** Looks beyond the parts, since a pattern such as {@code part-*.csv} does not match what was to become one. */
     private void refuseUnfinished(Input input, List<String> files) {
         Set<String> tops = parts.stream().flatMap(PartitionFolder::foldersAbove).collect(Collectors.toSet());
-        Set<String> found = parts.stream().map(TableFiles::identity).collect(Collectors.toSet());
-        Set<String> series = found.stream().map(TableFiles::seriesOf).collect(Collectors.toSet());
         for (String file : files) {
             Matcher staging = STAGING.matcher(file);
             if (staging.find()) {
@@ -108,7 +143,7 @@ final class TableFiles {
                 String part = file.substring(0, unready.start());
                 boolean isPacked = unready.group(2) == null;
                 // An archive's name may lack the ending of what it holds, and Parquet's may end in its codec.
-                boolean isMissing = (couldBePart(part) || (unready.group(1) != null && lacksOnlyAnEnding(part, series)))
+                boolean isMissing = (couldBePart(part) || (unready.group(1) != null && lacksOnlyAnEnding(part)))
                         && !found.contains(identity(part));
                 // What is only numbered may be a part with a header of its own. Opening it shows that.
                 boolean isUnreadable = !unready.group().matches("\\.\\d+")
@@ -124,9 +159,38 @@ final class TableFiles {
         }
     }
 
-    private boolean lacksOnlyAnEnding(String name, Set<String> series) {
+    /**
+     * A file that the pattern misses only by its endings, or by a dot before its name, may be a part in any form. So it is passed over only if
+     * that part is there, or if its ending is known to be no part's.
+     */
+    private void refuseIfLeftOut(String file) {
+        int start = file.lastIndexOf('/') + 1;
+        String shown = file.startsWith(".", start) ? file.substring(0, start) + file.substring(start + 1) : file;
+        for (int end = shown.length(); end > start; end = shown.lastIndexOf('.', end - 1)) {
+            String name = shown.substring(0, end);
+            String added = shown.substring(end);
+            boolean isAPartsName = couldBePart(name) && (added.isEmpty() || pattern.endsInAnEnding());
+            if (isAPartsName || lacksOnlyAnEnding(name)) {
+                boolean isInAnotherFormat = !isAPartsName
+                        && !couldBePart(shown + ".gz")
+                        && TABLE_ENDINGS.stream().anyMatch(ending -> FileNames.endsIn(shown, ending));
+                if (found.contains(identity(name))
+                        || isInAnotherFormat
+                        || OF_NO_PART.matcher(file).find()) {
+                    return;
+                }
+                throw new InvalidInputException(
+                        file,
+                        "is named like a part that the table lacks, so it may be packed, or left from a write that did not finish;"
+                                + " give it a part's form and name, or move it away");
+            }
+        }
+    }
+
+    private boolean lacksOnlyAnEnding(String name) {
         return series.contains(seriesOf(identity(name)))
-                && Stream.of(".csv", ".tsv", ".txt", ".parquet").anyMatch(ending -> couldBePart(name + ending));
+                && Stream.concat(TABLE_ENDINGS.stream(), Stream.of(".gz"))
+                        .anyMatch(ending -> couldBePart(name + ending));
     }
 
     private static InvalidInputException unfinished(String file, String leftOver) {
@@ -137,9 +201,12 @@ final class TableFiles {
     private void refuseIfAside(String part) {
         String[] names = part.split("(?<=/)", -1);
         for (int depth = 0; depth < names.length; depth++) {
-            if (ASIDE.matcher(names[depth]).matches()
-                    && !ASIDE.matcher(pattern.nameAt(depth) + (names[depth].endsWith("/") ? "/" : ""))
-                            .matches()) {
+            String asked = pattern.nameAt(depth) + (names[depth].endsWith("/") ? "/" : "");
+            if (UNFINISHED_FOLDER.matcher(names[depth]).matches()
+                    && !UNFINISHED_FOLDER.matcher(asked).matches()) {
+                throw unfinished(part, names[depth]);
+            }
+            if (ASIDE.matcher(names[depth]).matches() && !ASIDE.matcher(asked).matches()) {
                 throw new InvalidInputException(
                         part,
                         "is hidden or a backup, so its rows may be there twice; move " + names[depth]
@@ -164,6 +231,34 @@ final class TableFiles {
                     throw copies(part, original);
                 }
                 number.reset(unnumbered);
+            }
+        }
+    }
+
+    /**
+     * Refuses two files or folders whose names agree up to a format's ending, whatever follows that, as {@code a.csv}, {@code a.csv.save} and
+     * Spark's {@code a.parquet/} do. They may both go on with a number, as the pieces of one file do.
+     */
+    private void refuseOtherForms() {
+        record Form(String path, boolean isNumbered, String part) {}
+        Map<String, Form> byStem = new HashMap<>();
+        for (String part : parts) {
+            String folded = FilePattern.folded(part);
+            Matcher format = FORMAT.matcher(folded);
+            while (format.find()) {
+                int slash = folded.indexOf('/', format.end());
+                int end = slash < 0 ? folded.length() : slash;
+                if (slash >= 0 && folded.lastIndexOf('=', end) > folded.lastIndexOf('/', format.start())) {
+                    continue;
+                }
+                var form = new Form(
+                        folded.substring(0, end),
+                        PIECE.matcher(folded).region(format.end(), end).lookingAt(),
+                        part);
+                Form other = byStem.putIfAbsent(folded.substring(0, format.start()), form);
+                if (other != null && !other.path.equals(form.path) && !(other.isNumbered && form.isNumbered)) {
+                    throw copies(part, other.part);
+                }
             }
         }
     }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +77,13 @@ class CsvTitleTest {
             region loss      ! 1 ! 20,east/nregion,date,loss/nsouth,2027-01-03,3
             region loss      ! 1 ! east,20/nid,region,loss/nP-1,south,3
             policy peril     ! 1 ! a,flood/npolicy,zone,peril/nb,north,wind
+            region loss      ! 1 ! P002,north,/npolicy,region,loss/nP005,north,3/nP003,south,20
+            region loss      ! 1 ! P002,,late/npolicy,region,loss/nP005,north,3/nP003,south,20
+            region loss      ! 1 ! 1002,,/npolicy,region,loss/n1001,south,100/n1000,west,4
+            region loss      ! 1 ! Ann,East,/nname,region,loss/nCy,North,3/nBo,South,20
+            region loss      ! 1 ! East,/nregion,loss/nWest,1/nNorth,3/nSouth,4/nCentre,20
+            region loss      ! 1 ! East,2027-01-02,20/nregion,loss/nSouth,3
+            region loss      ! 1 ! east,20/nregion,date,loss
             """)
     void refusesARowThatCouldBeData(String columns, int line, String text) {
         assertThatThrownBy(() -> open(text, columns))
@@ -120,6 +130,12 @@ class CsvTitleTest {
                 "Checked,2027-01-08",
                 "Deductible,500/n",
                 "Deductible:,500",
+                "Claims,,",
+                ",Claims report,",
+                "Claims,,/nDeductible,500,/n,,",
+                "Year,2027,/nAnalyst,Ann,",
+                "CLAIMS,,",
+                "#generated,by the desk,",
                 "Claims;2027"
             })
     void alsoIfTheirLabelsAreWrittenLikeTheTablesValues(String notes) {
@@ -188,6 +204,46 @@ class CsvTitleTest {
                 assertThat(table.remainingRows()).as("seed %d: %s", seed, text).isEqualTo(lines.size() - 1);
             } catch (InvalidInputException refusal) {
                 assertThat(lines.getFirst()).as("seed %d", seed).isNotEqualTo(String.join(",", names));
+            }
+        }
+    }
+
+    @Test
+    void soIsOneWithEmptyCellsThatIsSortedByAnyColumn() {
+        List<List<String>> kinds = List.of(
+                List.of("north", "south", "east", "west"),
+                List.of("Leeds", "York", "Bath", "Hull"),
+                List.of("1", "20.5", "300", "7"),
+                List.of("2027-01-02", "2027-03-01"),
+                List.of("P001", "P002", "P013"));
+        for (int seed = 0; seed < 3_000; seed++) {
+            var random = new Random(seed);
+            List<List<String>> columns = new ArrayList<>(kinds);
+            Collections.shuffle(columns, random);
+            List<String> names = List.of("policy", "Region", "loss", "day").subList(0, 2 + random.nextInt(3));
+            List<List<String>> rows = new ArrayList<>(List.of(names));
+            for (int row = 0; row < 40; row++) {
+                int whole = random.nextInt(names.size());
+                rows.add(IntStream.range(0, names.size())
+                        .mapToObj(at -> at != whole && random.nextInt(8) == 0
+                                ? ""
+                                : columns.get(at)
+                                        .get(random.nextInt(columns.get(at).size())))
+                        .toList());
+            }
+            int key = random.nextInt(names.size());
+            Comparator<String> order = random.nextBoolean()
+                    ? Comparator.naturalOrder()
+                    : Comparator.comparingDouble(cell -> cell.matches("[\\d.]+") ? Double.parseDouble(cell) : 0);
+            rows.sort(Comparator.<List<String>, String>comparing(row -> row.get(key), order)
+                    .thenComparing(row -> String.join(",", row)));
+            String text = rows.stream().map(row -> String.join(",", row)).collect(Collectors.joining("\n"));
+            try {
+                assertThat(open(text, String.join(" ", names)).remainingRows())
+                        .as("seed %d: %s", seed, text)
+                        .isEqualTo(40);
+            } catch (InvalidInputException refusal) {
+                assertThat(rows.getFirst()).as("seed %d", seed).isNotEqualTo(names);
             }
         }
     }

@@ -57,6 +57,15 @@ class TableFilesTest {
             c*                 ! c 1.csv, c 2.csv, c 2027.csv                 ! d.csv
             c*                 ! c.csv.001, c.csv.2                           ! d.csv
             t/p*.csv           ! t/p1.csv                                     ! t/p1.csv.7z.001, t/p1.csv.gpg, t/p2.csv.off
+            *_EUR/*.csv        ! book=A_EUR/1.csv, book=A_EUR/2.csv.gz        ! book=A_USD/1.csv
+            p-*.csv            ! p-1.csv                                      ! p-1.tmp, p-2.parquet, p-2.txt, p-2.xlsx, p-2.csv.md5, p-3.csv~, p-x.rds
+            *.csv.gz           ! p-1.csv.gz                                   ! p-1.csv, settings.csv, load.py, README
+            */t                ! a/t/0.csv                                    ! a/t.rds, b/t.R
+            t.tmp/*.csv        ! t.tmp/0.csv                                  ! t/0.csv
+            t                  ! t/f=a.csv/0.csv, t/f=a.txt/0.csv             ! u.csv
+            t                  ! t/a.parquet/0.parquet, t/a.parquet/1.parquet, t/b.csv ! u.csv
+            *.csv              ! a.csv, a_north.csv, a_old.csv, tmp_b.csv     ! a.csv-metadata.json
+            t                  ! t/a.csv.aa, t/a.csv.ab                       ! u.csv
             t.csv              ! t.csv                                        ! t.csv.gz
             """)
     void listsEveryPartAndNothingElse(String name, String parts, String others) {
@@ -119,6 +128,30 @@ class TableFilesTest {
             t                 ! t/y=1/a.csv.gz   ! t/y=1/a.csv.gz.2                   ! copies of one part
             t                 ! t/a.csv          ! t/a (Jo's conflicted copy 2027-01-08).csv ! copies of one part
             t                 ! t/a.csv          ! t/a.sync-conflict-20270108-101500-ABCDEF7.csv ! copies of one part
+            p-*.csv           ! p-1.csv          ! p-2.tmp                            ! did not finish
+            p-*.csv           ! p-1.csv          ! p-2.part                           ! did not finish
+            p-*.csv           ! p-1.csv          ! p-2                                ! did not finish
+            p-*.csv           ! p-1.csv          ! .p-2.csv.tmp                       ! did not finish
+            p-*.csv           ! p-1.csv          ! .p-2.csv                           ! did not finish
+            p-*.csv           ! p-1.csv          ! .p-2.csv.Xa91Qz                    ! did not finish
+            t/*.csv           ! t/a.csv          ! t/b.csv.new                        ! did not finish
+            t/*.csv           ! t/a.csv          ! t/b.csv.txt                        ! named like a part
+            p-*.csv           ! p-1.csv          ! p-2.gz                             ! packed
+            *.csv.gz          ! p-1.csv.gz       ! p-2.csv.bz2                        ! packed
+            *.csv.gz          ! p-1.csv.gz       ! p-2.csv.tmp                        ! did not finish
+            *.csv.gz          ! p-1.csv.gz       ! p-2.csv                            ! named like a part
+            t                 ! t/2027/1.csv     ! t/2027.tmp/1.csv                   ! did not finish
+            t                 ! t/a.csv          ! t/a.parquet/part-0.parquet         ! copies of one part
+            t                 ! t/a.csv/p-7.csv  ! t/a.csv.gz/p-9.csv.gz              ! copies of one part
+            t                 ! t/p.csv          ! t/p.csv.bak.gz                     ! copies of one part
+            t                 ! t/p.csv          ! t/p.csv.1.gz                       ! copies of one part
+            t                 ! t/p.csv          ! t/p.csv.save                       ! copies of one part
+            t                 ! t/p.csv          ! t/p.csv-e                          ! copies of one part
+            t                 ! t/p.csv          ! t/p-Copy1.csv                      ! copies of one part
+            t                 ! t/p.csv          ! t/p_backup.csv                     ! copies of one part
+            t                 ! t/p.csv          ! t/tmp_p.csv                        ! copies of one part
+            t                 ! t/p.csv.gz       ! t/p.csv - Copy.gz                  ! copies of one part
+            t                 ! t/p.snappy.parquet ! t/p.zstd.parquet                 ! copies of one part
             t*                ! t/0.csv          ! t copy/0.csv                       ! copies of one part
             """)
     void refusesWhatWouldLoseOrDoubleRows(String name, String part, String stray, String cause) {

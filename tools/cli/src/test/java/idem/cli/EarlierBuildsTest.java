@@ -1,9 +1,9 @@
 package idem.cli;
 
-import idem.bugs.OpenBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cli.command.ExitCode;
 import java.io.IOException;
 import java.nio.file.Files;

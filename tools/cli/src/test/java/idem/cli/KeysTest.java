@@ -81,6 +81,20 @@ class KeysTest extends OnOneNode {
         node.idem(2, "submit", "tally", "--key=k", "--set=reports=1", "--set=state_mib=3");
     }
 
+    /** The first command is what the Python client of 0.3.0 sent for a float, and the second what today's sends. */
+    @Test
+    void aNumberIsTheSameWithoutTheExponentThatAnEarlierClientGaveIt() throws IOException {
+        Path jar = folder.resolve("maker.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/SettingsMaker", jar);
+        node.idem(0, "submit", jar, "--key=k", "--set=rate=1.125e0");
+
+        assertThat(node.idem(0, "submit", jar, "--key=k", "--set=rate=1.125", "--number=rate")
+                        .err())
+                .contains("is run 1, which had");
+        node.idem(2, "submit", jar, "--key=k", "--set=rate=1.126", "--number=rate");
+        node.idem(2, "submit", jar, "--key=k", "--set=rate=1.125");
+    }
+
     /** Version 0.2.0 made the rows, and recorded the settings, in the order in which they were typed. */
     @Test
     void aRunThatRecordedItsSettingsUnsortedIsFoundAndVerifiedInAnyOrder() throws IOException {

@@ -1,8 +1,8 @@
 package idem.testkit.libraries;
 
-import idem.bugs.OpenBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.testkit.simulation.Simulation;
 import idem.testkit.simulation.Subject;
 import java.io.IOException;

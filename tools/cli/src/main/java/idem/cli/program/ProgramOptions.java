@@ -52,6 +52,9 @@ import picocli.CommandLine.Spec;
 
 /** {@code PROGRAM [--input DIR] [--set KEY=VALUE]}. The only way from these to something that can run is through the check. */
 public final class ProgramOptions {
+    /** Nothing groups thousands before an exponent, and this one keeps the number's digits. */
+    private static final String EXPONENT = "e0";
+
     /** Some commands check a program many times. */
     private final AtomicBoolean hasWarned = new AtomicBoolean();
 
@@ -304,8 +307,20 @@ public final class ProgramOptions {
         }
     }
 
-    public boolean hasSeveralSettings() {
-        return settings.size() > 1;
+    /** Says whether an earlier version may have recorded these very settings otherwise. */
+    public boolean mayHaveBeenRecordedOtherwise() {
+        return settings.size() > 1 || !numbers.isEmpty();
+    }
+
+    /** Adds the exponents that a run's record has. The Python client of 0.3.0 gave one to every number such as 1.125. */
+    public synchronized void spellNumbersAs(List<String> recorded) {
+        numbers.stream()
+                .filter(key -> recorded.contains(key + "=" + settings.get(key) + EXPONENT))
+                .forEach(this::addExponent);
+    }
+
+    private void addExponent(String key) {
+        settings.computeIfPresent(key, (_, value) -> value + EXPONENT);
     }
 
     /** Applies the settings in the order of a run's record, which up to version 0.2.0 was not sorted. It must come before the check. */
@@ -409,8 +424,7 @@ public final class ProgramOptions {
             overlay = new SettingsOverlay(files(), settingsInOrder());
             List<String> unclear = overlay.misreadAmong(numbers);
             if (!unclear.isEmpty()) {
-                // Nothing groups thousands before an exponent, and this one keeps the number's digits.
-                unclear.forEach(key -> settings.computeIfPresent(key, (_, value) -> value + "e0"));
+                unclear.forEach(this::addExponent);
                 overlay = new SettingsOverlay(files(), settingsInOrder());
             }
         }

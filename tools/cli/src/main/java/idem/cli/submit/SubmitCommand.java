@@ -139,7 +139,7 @@ public final class SubmitCommand extends Subcommand {
         }
         timings.reached("the options are read");
         var _ = program.passedCode().thenRun(() -> timings.reached("the code is checked"));
-        boolean mayRepeatSettings = program.hasSeveralSettings()
+        boolean mayRepeatSettings = program.mayHaveBeenRecordedOtherwise()
                 && (twinOf != null || !booking.key().isEmpty());
         if (inputFrom.isGiven() || mayRepeatSettings || program.hasInputInBucket()) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
@@ -159,7 +159,7 @@ public final class SubmitCommand extends Subcommand {
                     program.addResults(client, inputFrom.results(client, new SubmissionLog(cluster.folder()), read));
                 }
                 if (mayRepeatSettings) {
-                    orderSettingsAsBefore(booking, client);
+                    takeSettingsAsBefore(booking, client);
                 }
                 Candidate candidate = inputFrom.namesDeletedRuns()
                         ? repeating(keyed.orElseThrow(), client)
@@ -212,13 +212,16 @@ public final class SubmitCommand extends Subcommand {
         });
     }
 
-    private void orderSettingsAsBefore(RunOptions booking, ClusterClient client) {
+    private void takeSettingsAsBefore(RunOptions booking, ClusterClient client) {
         Optional<RunStatus> earlier = twinOf == null
                 ? runWithKey(booking, client)
                 : Optional.of(RunOption.naming(twinOf).find(client.status()));
         earlier.flatMap(run -> client.fetchUnlessGone(run.origin().inputs()))
-                .ifPresent(recorded -> program.orderSettingsAs(
-                        StoredBlobs.inputHashes(recorded).settings()));
+                .map(recorded -> StoredBlobs.inputHashes(recorded).settings())
+                .ifPresent(settings -> {
+                    program.spellNumbersAs(settings);
+                    program.orderSettingsAs(settings);
+                });
     }
 
     private static Optional<RunStatus> runWithKey(RunOptions booking, ClusterClient client) {
