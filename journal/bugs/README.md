@@ -40,6 +40,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [chain-of-several-homes-is-forgotten-slowly](chain-of-several-homes-is-forgotten-slowly.md): A chain of large values with several homes was forgotten at one value a commit.
 - [charset-without-a-name](charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
 - [check-accepts-what-cannot-travel](check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
+- [check-accepts-what-fails-later](check-accepts-what-fails-later.md): The check accepts some programs that then fail.
 - [check-calls-a-constant-map](check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
 - [checkpoint-age-shows-zero](checkpoint-age-shows-zero.md): A checkpoint's age showed as 0 while no node with shards answered.
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
@@ -142,6 +143,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-tasks-fill-the-heap](forwarded-tasks-fill-the-heap.md): Results piled up behind the first of a thousand tasks.
 - [found-left-on-begins-a-second-cluster](found-left-on-begins-a-second-cluster.md): `--found` that was left on began a second cluster.
 - [founder-that-missed-the-start-counts-as-lost](founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
+- [full-cache-is-silent](full-cache-is-silent.md): A full disk cost a what-if its reuse, and only a node's log said so.
 - [full-disk-cannot-be-removed-after-a-hold](full-disk-cannot-be-removed-after-a-hold.md): A node with a full disk could not be removed after a hold.
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-is-blamed-on-the-caller](full-disk-is-blamed-on-the-caller.md): A full disk under `--out` was reported as bad usage.
@@ -181,6 +183,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-is-not-the-one-that-was-meant](input-is-not-the-one-that-was-meant.md): A run could get an input that its submitter had not meant.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [int-and-long-keys-join-nothing](int-and-long-keys-join-nothing.md): A join of an `int` key with a `long` key matched nothing.
+- [interrupt-is-ignored-by-a-transfer](interrupt-is-ignored-by-a-transfer.md): An interrupted wait hung on a silent server behind `--out`.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [interrupted-fetch-goes-on-writing-files](interrupted-fetch-goes-on-writing-files.md): An interrupted wait for a finished run went on downloading.
 - [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` left a restored cluster serving its older state.
@@ -283,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [many-objects-publishing-at-once-take-the-control-group-down](many-objects-publishing-at-once-take-the-control-group-down.md): Many objects that published at once took the control group down.
 - [members-resolved-unlike-the-jvm](members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
 - [method-named-like-a-resume-copy](method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
+- [misleading-messages](misleading-messages.md): Four messages misled.
 - [missed-hold-stays-forgotten](missed-hold-stays-forgotten.md): A hold that a recovery had missed stayed forgotten.
 - [missed-old-hold-loses-to-a-tombstone](missed-old-hold-loses-to-a-tombstone.md): A hold of version 0.2.0 that a recovery missed does not save its run.
 - [more-copies-and-volumes-of-parts](more-copies-and-volumes-of-parts.md): A pattern read the copies of macOS and wget, and passed over volumes.
@@ -296,6 +300,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [name-server-outage-stops-a-node-for-good](name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
 - [names-of-deep-children-fill-the-heap](names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
 - [naming-the-own-archive-takes-no-report-back](naming-the-own-archive-takes-no-report-back.md): The rule deleted a run that `idem archive` had found damaged.
+- [narrow-rows-pass-as-notes](narrow-rows-pass-as-notes.md): One or two narrow rows above a header still passed as notes.
 - [nested-duration-is-read-as-microseconds](nested-duration-is-read-as-microseconds.md): A duration in a struct or a list was still read as a number.
 - [nested-futures-resend-history](nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
@@ -329,6 +334,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [old-disk-revives-an-undone-drain](old-disk-revives-an-undone-drain.md): An old disk revived a drain that was undone.
 - [old-failed-run-listed-as-finished](old-failed-run-listed-as-finished.md): A run that an early build ended with halted objects was listed as finished.
 - [old-group-serves-after-a-recovery-elsewhere](old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
+- [old-key-retry-after-a-deletion](old-key-retry-after-a-deletion.md): A keyed run of 0.3.0 can't be retried once a run that it read is deleted.
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
 - [old-note-in-a-read-only-folder-bars-a-disk](old-note-in-a-read-only-folder-bars-a-disk.md): A note in a folder that had become read-only kept a disk out.
@@ -369,6 +375,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pattern-drops-gzipped-and-capital-parts](pattern-drops-gzipped-and-capital-parts.md): A pattern left out a part that was gzipped, or had other capitals.
+- [pattern-passes-over-an-unfinished-part](pattern-passes-over-an-unfinished-part.md): A pattern passed over `part-2.tmp`, and a folder read conversions beside their originals.
 - [pattern-still-drops-packed-parts](pattern-still-drops-packed-parts.md): A pattern still left out some packed parts.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
@@ -382,6 +389,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [protobuf-gets-no-verdict](protobuf-gets-no-verdict.md): The check gave no verdict on a program that used protobuf.
 - [python-client-submits-a-renamed-folders-input](python-client-submits-a-renamed-folders-input.md): The Python client submitted the input of a working folder that had been renamed away.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
+- [python-key-is-refused-after-the-upgrade](python-key-is-refused-after-the-upgrade.md): After the upgrade, Python's retry with a key was refused for a float such as 1.125.
 - [python-number-gains-an-exponent](python-number-gains-an-exponent.md): The Python client added an exponent to a number.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
@@ -514,6 +522,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [row-constructors-escape-the-static-state-check](row-constructors-escape-the-static-state-check.md): The check of static state skipped the constructors that Idem calls.
 - [rows-of-another-export-are-dropped](rows-of-another-export-are-dropped.md): Rows with another separator or fewer columns were still taken for a title.
 - [run-does-not-say-that-only-voters-are-left](run-does-not-say-that-only-voters-are-left.md): A run did not say that it waited for a large cluster to shrink.
+- [rows-sorted-by-a-later-column-are-dropped](rows-sorted-by-a-later-column-are-dropped.md): After `sort` by a later column, the rows above the header were dropped.
 - [run-fails-for-a-stopped-runs-memory](run-fails-for-a-stopped-runs-memory.md): A run failed for the memory that a stopped run's thread still held.
 - [rows-above-a-header-are-dropped-as-a-title](rows-above-a-header-are-dropped-as-a-title.md): Rows of data above a CSV header were dropped as a title.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
@@ -640,6 +649,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-recovered-foundings-both-serve](two-recovered-foundings-both-serve.md): Two foundings that had each been recovered both went on serving.
 - [two-runs-restart-a-node-without-end](two-runs-restart-a-node-without-end.md): Two runs could restart a node without end.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
+- [two-waits-on-one-folder](two-waits-on-one-folder.md): One of several waits for a run failed if they shared a folder.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
 - [unborn-child-escapes-the-replay-check](unborn-child-escapes-the-replay-check.md): The futures of a child that a replay is slow to spawn are not compared.
 - [unconfirmed-change-passes-for-a-failed-one](unconfirmed-change-passes-for-a-failed-one.md): A `delete` that had deleted its run said only to try again later.
@@ -660,6 +670,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-kills-a-drained-node](up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
 - [up-starts-a-removed-node](up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
 - [up-then-recover-in-a-copy-founds-again](up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
+- [upgrade-fails-a-run](upgrade-fails-a-run.md): An upgrade can fail a run that is under way.
 - [upgrade-turns-a-finished-base-into-a-failed-run](upgrade-turns-a-finished-base-into-a-failed-run.md): A rolling upgrade turned a finished base into a failed run.
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
@@ -679,6 +690,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
 - [verify-refuses-an-upgraded-example](verify-refuses-an-upgraded-example.md): `verify` refused a sound run of an example that had gone through an upgrade.
 - [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
+- [verify-refuses-old-sound-runs](verify-refuses-old-sound-runs.md): `verify` can't confirm some sound runs of an earlier release.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
@@ -698,4 +710,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [worker-key-forges-and-destroys](worker-key-forges-and-destroys.md): A worker's key could destroy saved runs.
 - [wrong-base-stays-usable](wrong-base-stays-usable.md): A run that `verify` had found wrong could still be reused.
 - [wrong-guesses-move-shards](wrong-guesses-move-shards.md): A large run moved the shards of sound machines at their judges' warning.
+- [wrong-refusals](wrong-refusals.md): Some sound input and programs were refused.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.

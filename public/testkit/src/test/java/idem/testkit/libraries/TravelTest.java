@@ -2,6 +2,7 @@ package idem.testkit.libraries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.testkit.simulation.Simulation;
 import idem.testkit.simulation.Subject;
 import java.io.IOException;
@@ -52,6 +53,42 @@ class TravelTest {
                 .singleElement()
                 .asString()
                 .startsWith("not-a-value");
+    }
+
+    @Test
+    @OpenBug(name = "check-accepts-what-fails-later", symptom = "Expecting actual not to be empty")
+    void aTreeWithALambdaIsRefusedAlsoIfItComesThroughAField() throws IOException {
+        assertThat(object("names = byLength(); sink.take(names);").refusals()).isNotEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "check-accepts-what-fails-later", symptom = "Expecting actual not to be empty")
+    void soIsAFunctionThatCapturesAListOfReferences() throws IOException {
+        assertThat(object("var all = List.of(sink); Idem.task(Job::run, new Job(n -> n + all.size())).get();")
+                        .refusals())
+                .isNotEmpty();
+    }
+
+    private Compiled object(String request) throws IOException {
+        return new Compiled(folder, """
+                package model;
+                import idem.api.*;
+                import java.util.*;
+                public class Main implements Program {
+                    interface Sink { void take(Set<String> names); }
+                    interface Start { void go(); }
+                    record Job(idem.api.data.Fn<Integer, Integer> step) { int run() { return step.apply(1); } }
+                    static final class Source implements Start {
+                        final Sink sink;
+                        Set<String> names;
+                        Source(Sink sink) { this.sink = sink; }
+                        static Set<String> byLength() { return new TreeSet<>(Comparator.comparing(String::length)); }
+                        public void go() { %s }
+                    }
+                    public void wire(Wiring wiring) {
+                        wiring.create("source", Start.class, new Source(wiring.create("sink", Sink.class, _ -> {}))).go();
+                    }
+                }""".formatted(request));
     }
 
     private Compiled sending(String element, String type, int count) throws IOException {
