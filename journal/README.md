@@ -176,6 +176,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [night-on-a-small-fleet](night-on-a-small-fleet.md): a ninth of `night` on 64 rented machines, with faults and sick machines.
 - [night-at-full-size](night-at-full-size.md): `night` on 499 rented machines, and `million` on 64 of eight cores.
 - [night-with-fewer-waits](night-with-fewer-waits.md): `night` after 0.3.0 on 128 and 499 machines, and what each change gained alone.
+- [outages-on-112-machines](outages-on-112-machines.md): a split in half, a power cut and the standard faults, with taints and shelved commits.
 - [stolen-time](stolen-time.md): why `night` had got slower, what it waits for on 499 rented machines, and which of them a run leaves out.
 - [one-speed](one-speed.md): which measures of a machine predict its lateness, and the one figure that runs now get.
 - [quicker-alarms](quicker-alarms.md): why the last verdict of a spell of sick machines came late, and what shortens it.
