@@ -13,7 +13,7 @@ The restore drops each parked task as soon as it has read it, and tells the node
 **A second fix.** Tasks that had run for longer all kept their progress, since a suspension could otherwise cost hours, and so did any number of small ones. A kill or a drain could then still fail a run that fits in turn.
 An image now keeps them, oldest first, up to a sixteenth of its node's heap. That costs the others their progress at a recovery, and each checkpoint a walk over at most that much for each half-done task.
 To store each task's progress apart, and fetch only what fits, would lose less, but needs layers that a restore may leave out. A node with under a tenth of the writer's heap can still be overfilled, as it can by the shard's queues and logs.
-`ParkedTasksTest.thoseThatHaveDoneMuchTakeOnlyASixteenthOfTheHeapThere` shows it.
+`ParkedTasksTest.thoseThatHaveDoneMuchTakeOnlyASixteenthOfTheHeapThere` shows it. On a real node, six tasks of 40 MiB ran for 100 s on 1 GiB, and the node was then killed and started with 256 MiB. The run failed before the fix, and finished with it.
 
 **Test.** `ParkedTasksTest.largeOnesThatHaveDoneLittleStayOutOfCheckpoints` and `theirProgressTakesNoRoomDuringThatRestore`. The latter had failed for a wrong reason: it weighed the host that had run out of memory, before that was replaced.
 It now begins with the next host, and also looks inside slices.

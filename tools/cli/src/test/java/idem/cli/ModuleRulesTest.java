@@ -133,6 +133,7 @@ class ModuleRulesTest {
                         "Workers",
                         "NodeRunner",
                         "MemoryGuard",
+                        "CoreTurns",
                         "HeapTripwire",
                         "ThrashingDetector",
                         "LogBuffer",
