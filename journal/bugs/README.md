@@ -469,7 +469,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restore-from-before-a-change-of-archive-loses-holds](restore-from-before-a-change-of-archive-loses-holds.md): After a restore from before a change of archives, the messages went in a circle, and the way out lost the holds.
-- [restore-voids-a-revocation](restore-voids-a-revocation.md): A restore of every folder undoes a revocation.
+- [restore-voids-a-revocation](restore-voids-a-revocation.md): A restore of every folder undid a revocation.
 - [restored-cluster-serves-a-new-client](restored-cluster-serves-a-new-client.md): Machines that are restored whole serve their older state to a client with no record.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
 - [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.

@@ -13,3 +13,8 @@
 | Nodes trust each other wholly. | The role `node` is the highest, and no promise covers a node that lies. [Its revocation](revocation-binds-only-who-heard.md) is a known issue. |
 | A flood crowds out new connections. | A stranger is served nothing, and can't be told from an honest caller before the handshake. |
 | A test key is in the history. | Each cluster trusts only the authority that its own `init` made. |
+
+## Since then
+
+Three of these did exceed a role, and have pages of their own: [a worker's key](worker-key-forges-and-destroys.md), [the witness](reader-can-alter-the-witness.md), and [a reader's word that the cluster has gone back](reader-suspends-deletions.md).
+A later review listed the others again, with the check as the only confinement of a program, and a submitter's free choice of priority. None of them breaks a promise, and each is among the manual's limits.

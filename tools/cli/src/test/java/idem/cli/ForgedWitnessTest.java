@@ -12,10 +12,12 @@ import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.WitnessRecord;
 import idem.cluster.transport.Authority;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.Sha256;
+import idem.cluster.transport.Signatures;
 import idem.cluster.transport.Signed;
 import idem.engine.run.Phase;
 import idem.verifier.input.FileContent;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -185,9 +188,57 @@ class ForgedWitnessTest extends ArchivedClusterFixture {
     }
 
     @Test
-    @OpenBug(name = "restore-voids-a-revocation", symptom = "the revoked reader's command")
-    void aRevocationOutlastsARestoreOfEveryFolder() throws IOException {
+    void aRecoveryRepeatsARevocationThatARestoreHasUndone() throws IOException {
         foundWithRoles();
+        revokeTheReaderAndRestore();
+
+        idem(0, "cluster", "recover");
+
+        assertThatTheReaderIsRevoked();
+    }
+
+    /** A revocation is no entry of the ledger's, so nothing else need show that the cluster has gone back. */
+    @Test
+    void soDoesAnyCommand() throws IOException {
+        foundWithRoles();
+        idem(0, "status");
+        plantRevocationOfTheReaderBy(cluster());
+
+        idem(0, "status");
+
+        assertThatTheReaderIsRevoked();
+    }
+
+    @Test
+    void butNotOnTheWordOfAReaderOrOfARevokedServer() throws IOException {
+        foundWithRoles();
+        Path stolen = folder.resolve("stolen");
+        var _ = Authority.in(cluster()).issue("stolen", Role.NODE, Duration.ofDays(1), stolen);
+        idem(0, "cluster", "revoke", "stolen");
+        plantRevocationOfTheReaderBy(stolen);
+        plantRevocationOfTheReaderBy(reader());
+
+        idem(0, "status");
+        idem(0, "cluster", "recover");
+
+        assertThat(status().revoked())
+                .containsExactly(ClusterConfig.load(stolen).principal().serial());
+    }
+
+    @Test
+    @OpenBug(name = "restore-voids-a-revocation", symptom = "the revoked reader's command")
+    void withNoArchiveARevocationOutlastsARestoreToo() throws IOException {
+        foundWithRoles();
+        idem(0, "cluster", "set", "--archive=off");
+        ClusterConfig.unset(reader(), "archive");
+        revokeTheReaderAndRestore();
+
+        idem(0, "cluster", "recover");
+
+        assertThatTheReaderIsRevoked();
+    }
+
+    private void revokeTheReaderAndRestore() throws IOException {
         Path operator = folder.resolve("otto");
         var _ = Authority.in(cluster()).issue("otto", Role.OPERATOR, Duration.ofDays(1), operator);
         idem(0, "status");
@@ -198,11 +249,22 @@ class ForgedWitnessTest extends ArchivedClusterFixture {
                         .exitCode())
                 .isZero();
         restore();
-        idem(0, "cluster", "recover");
+    }
 
-        assertThat(Invocation.of("runs", "--cluster=" + reader()).exitCode())
+    /** The reader keeps away from the witness, which would give it away. */
+    private void assertThatTheReaderIsRevoked() throws IOException {
+        ClusterConfig.archiveIn(reader(), "");
+        assertThat(Invocation.of("runs", "--cluster=" + reader()).err())
                 .as("the revoked reader's command")
-                .isNotZero();
+                .contains("has been revoked");
+    }
+
+    private void plantRevocationOfTheReaderBy(Path signer) throws IOException {
+        var claim = new WitnessRecord(
+                HoldsAndCancels.NONE,
+                Set.of(ClusterConfig.load(reader()).principal().serial()));
+        Signatures keys = ClusterConfig.load(signer).signatures().orElseThrow();
+        plant("signed-1", Signed.CODEC.encode(keys.sign(WitnessRecord.CODEC.encode(claim))));
     }
 
     private record AddOnlyStore(ObjectStore all) implements ObjectStore {
@@ -267,11 +329,11 @@ class ForgedWitnessTest extends ArchivedClusterFixture {
     }
 
     private void forge(Forgery forgery, HoldsAndCancels claim) throws IOException {
-        byte[] content = HoldsAndCancels.CODEC.encode(claim);
+        byte[] content = WitnessRecord.CODEC.encode(new WitnessRecord(claim, Set.of()));
         ClusterConfig config = ClusterConfig.load(reader());
         Signed own = config.signatures().orElseThrow().sign(content);
         switch (forgery) {
-            case UNSIGNED -> plant("holds-1-" + "0".repeat(16), content);
+            case UNSIGNED -> plant("holds-1-" + "0".repeat(16), HoldsAndCancels.CODEC.encode(claim));
             case SIGNED_BY_THE_READER -> plant("signed-1", Signed.CODEC.encode(own));
             case UNDER_THE_LEADERS_SIGNATURE, SHOWN_TO_THE_LEADER -> {
                 try (var client = ClusterClient.connect(config)) {

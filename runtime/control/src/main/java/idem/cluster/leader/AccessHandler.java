@@ -10,10 +10,12 @@ import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.WitnessRecord;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Principal;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.Signatures;
+import idem.cluster.transport.Signed;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,6 +80,10 @@ final class AccessHandler {
                         : now(new Reply.NotYet("too few of the voters' disks have noted the revocation")));
     }
 
+    Set<String> revoked() {
+        return voters.calls().revoked();
+    }
+
     /** Each voter sends its revocations ahead of its answers, so the leader has those of the majority that confirms it. */
     CompletableFuture<Reply> listRevoked() {
         return term.read().thenApply(_ -> new Reply.Revoked(voters.calls().revoked()));
@@ -98,21 +104,45 @@ final class AccessHandler {
                                 Timeouts.ANSWER)
                         .handle((_, _) -> true)
                 : CompletableFuture.completedFuture(true);
-        return noted.thenComposeAsync(_ -> handlers.apply(new Request.Status()), term.loop())
-                .thenCompose(reply -> reply instanceof Reply.Status(ClusterStatus status)
-                        ? term.loop().offload(() -> signed(asked, isFirst, status, keys))
-                        : now(reply));
+        return noted.thenCompose(_ -> term.loop()
+                        .offload(() -> asked.earlier().stream()
+                                .filter(keys::isByServer)
+                                .toList()))
+                .thenComposeAsync(
+                        earlier -> revokeAgain(earlier, keys)
+                                .thenComposeAsync(_ -> handlers.apply(new Request.Status()), term.loop())
+                                .thenCompose(reply -> reply instanceof Reply.Status(ClusterStatus status)
+                                        ? term.loop()
+                                                .offload(() -> signed(
+                                                        earlier,
+                                                        isFirst ? asked.unsigned() : HoldsAndCancels.NONE,
+                                                        status,
+                                                        keys))
+                                        : now(reply)),
+                        term.loop());
     }
 
-    private static Reply signed(Request.SignHolds asked, boolean isFirst, ClusterStatus status, Signatures keys) {
-        Set<String> known = new HashSet<>(status.forgotten());
-        status.runs().forEach(run -> known.add(run.identity()));
-        HoldsAndCancels sum = asked.earlier().stream()
-                .filter(keys::isByServer)
-                .map(part -> HoldsAndCancels.CODEC.decode(part.content()))
-                .reduce(status.holdsAndCancels(), HoldsAndCancels::plus)
-                .plus(isFirst ? asked.unsigned().onlyCancelsOutside(known) : HoldsAndCancels.NONE);
-        return new Reply.SignedHolds(keys.sign(HoldsAndCancels.CODEC.encode(sum)));
+    /** Repeats the revocations that a restore has undone. A server that has been revoked could otherwise revoke all others. */
+    private CompletableFuture<?> revokeAgain(List<Signed> earlier, Signatures keys) {
+        Set<String> known = revoked();
+        List<Signed> believed = earlier.stream()
+                .filter(part -> !known.contains(keys.serialOfSigner(part)))
+                .toList();
+        Set<String> forgotten = new HashSet<>(WitnessRecord.sumOf(believed).revoked());
+        forgotten.removeAll(known);
+        // The next record must have them even if the voters' disks refuse them.
+        voters.calls().takeAsRevoked(forgotten);
+        return CompletableFuture.allOf(forgotten.stream().map(this::revoke).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static Reply signed(List<Signed> earlier, HoldsAndCancels unsigned, ClusterStatus status, Signatures keys) {
+        Set<String> runs = new HashSet<>(status.forgotten());
+        status.runs().forEach(run -> runs.add(run.identity()));
+        HoldsAndCancels holds = WitnessRecord.sumOf(earlier)
+                .holds()
+                .plus(status.holdsAndCancels())
+                .plus(unsigned.onlyCancelsOutside(runs));
+        return new Reply.SignedHolds(keys.sign(WitnessRecord.CODEC.encode(new WitnessRecord(holds, status.revoked()))));
     }
 
     private boolean isServer(int node) {

@@ -648,6 +648,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().doubtedUpTo(),
                 ledger.roster().leaderHistory(),
                 ledger.version(),
-                coordinators.slowNodes()));
+                coordinators.slowNodes(),
+                access.revoked()));
     }
 }

@@ -167,6 +167,11 @@ public final class Calls {
         return transport.revocations().serials();
     }
 
+    /** See {@link idem.cluster.transport.Revocations#add}. */
+    public void takeAsRevoked(Collection<String> serials) {
+        transport.revocations().add(serials);
+    }
+
     /** See {@link idem.cluster.transport.Links#signatures}. */
     public Optional<Signatures> signatures() {
         return transport.signatures();

@@ -17,6 +17,7 @@ import idem.cluster.transport.Secrets;
 import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -37,6 +38,7 @@ import java.util.TreeMap;
  * @param doubtedUpTo see {@link Deletions#doubtedUpTo}
  * @param version of the ledger
  * @param slowNodes those that are rated slow, and so are given no work
+ * @param revoked the serials that the leader knows to be revoked
  */
 public record ClusterStatus(
         ClusterGeneration generation,
@@ -58,7 +60,8 @@ public record ClusterStatus(
         long doubtedUpTo,
         LeaderHistory leaderHistory,
         long version,
-        List<Integer> slowNodes) {
+        List<Integer> slowNodes,
+        Set<String> revoked) {
     /** A run as a disk knows it. Another may have been given its number since. */
     public record Forgotten(long number, String identity) {
         /** Says why a name that fits this run can't be taken to mean one of the cluster's. */

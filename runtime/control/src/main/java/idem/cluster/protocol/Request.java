@@ -397,7 +397,7 @@ public sealed interface Request {
     record ListRevoked() implements ForLeader {}
 
     /**
-     * Has the leader sign its holds and cancels for a witness, with those that it or another server has signed {@code earlier}.
+     * Has the leader sign a {@link WitnessRecord}, which includes those that servers have signed {@code earlier}. It revokes again what they name.
      *
      * @param unsigned what else the witness has. It counts only the first time, and only where it can harm no run.
      */

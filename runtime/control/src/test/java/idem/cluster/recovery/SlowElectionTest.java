@@ -95,7 +95,8 @@ class SlowElectionTest {
                         0,
                         LeaderHistory.EMPTY,
                         0,
-                        List.of()));
+                        List.of(),
+                        Set.of()));
             default -> new Reply.Done();
         };
     }

@@ -169,7 +169,8 @@ class StoringAgainTest {
                 0,
                 LeaderHistory.EMPTY,
                 0,
-                List.of()));
+                List.of(),
+                Set.of()));
     }
 
     /** The only disk takes no writes by the time that the leader asks again. */

@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 
@@ -34,8 +35,7 @@ public final class Signatures {
     /** Says whether one that {@link Principal#mayLead} has signed. Its certificate may since have expired or been replaced. */
     public boolean isByServer(Signed signed) {
         try {
-            var signer = (X509Certificate) CertificateFactory.getInstance("X.509")
-                    .generateCertificate(new ByteArrayInputStream(signed.certificate()));
+            X509Certificate signer = signerOf(signed);
             if (!signer.equals(own.authority())) {
                 signer.verify(own.authority().getPublicKey());
             }
@@ -47,5 +47,19 @@ public final class Signatures {
         } catch (GeneralSecurityException _) {
             return false;
         }
+    }
+
+    /** Takes only what {@link #isByServer}. The owner's serial is empty. */
+    public String serialOfSigner(Signed signed) {
+        try {
+            return Principal.of(signerOf(signed), own.authority()).serial();
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException("no server has signed it", e);
+        }
+    }
+
+    private static X509Certificate signerOf(Signed signed) throws CertificateException {
+        return (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(signed.certificate()));
     }
 }

@@ -4,7 +4,7 @@ import idem.engine.wire.RecordCodec;
 import idem.verifier.stored.Tag;
 
 /**
- * Bytes that a server vouches for, wherever they are kept. Only the witness's holds and cancels are signed so.
+ * Bytes that a server vouches for, wherever they are kept. Only the witness's record is signed so.
  *
  * @param certificate the signer's, in DER
  */

@@ -12,6 +12,7 @@ import idem.cluster.transport.Signed;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -159,6 +160,16 @@ public final class ArchiveWitness {
             found = sealed == null
                     ? holds.read(items(), key -> onDoubt.accept(key + " is damaged"))
                     : sealed.read(items(), disksExpectSigned, onDoubt);
+        }
+        return found.get();
+    }
+
+    /** Lists the records that servers have signed. */
+    public List<Signed> signedRecords() throws IOException {
+        SignedHolds sealed = signedHolds();
+        Optional<List<Signed>> found = sealed == null ? Optional.of(List.of()) : Optional.empty();
+        while (found.isEmpty()) {
+            found = Objects.requireNonNull(sealed).byServers(items());
         }
         return found.get();
     }

@@ -3,10 +3,10 @@ package idem.cli.archive;
 import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.WitnessRecord;
 import idem.cluster.transport.Signatures;
 import idem.cluster.transport.Signed;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +36,14 @@ final class SignedHolds {
         this.keys = keys;
     }
 
-    /** Says whether the listed objects have all that a status shows. There is one even if it shows nothing, so that its loss can be seen. */
+    /** Says whether the listed objects have all that a status shows, and no revocation that it lacks. There is one even if it shows nothing, so that its loss can be seen. */
     boolean include(List<ObjectStore.Item> items, ClusterStatus status) throws IOException {
         return status.safeguards().signsHolds()
                 && byServers(items)
-                        .filter(parts -> !parts.isEmpty() && sumOf(parts).include(status.holdsAndCancels()))
+                        .filter(parts -> !parts.isEmpty())
+                        .map(WitnessRecord::sumOf)
+                        .filter(sum -> sum.holds().include(status.holdsAndCancels())
+                                && sum.revoked().equals(status.revoked()))
                         .isPresent();
     }
 
@@ -56,7 +59,7 @@ final class SignedHolds {
         verified = Map.of(objects.put(Long.toString(status.version()), Signed.CODEC.encode(sum)), sum);
         objects.dropOutdated(items);
         unsigned.objects().dropOutdated(items);
-        return sumOf(List.of(sum)).include(status.holdsAndCancels());
+        return WitnessRecord.sumOf(List.of(sum)).holds().include(status.holdsAndCancels());
     }
 
     /**
@@ -99,12 +102,13 @@ final class SignedHolds {
     private record Claim(Signed signed, HoldsAndCancels content) {
         static Claim of(byte[] bytes) {
             Signed signed = Signed.CODEC.decode(bytes);
-            return new Claim(signed, HoldsAndCancels.CODEC.decode(signed.content()));
+            return new Claim(
+                    signed, WitnessRecord.CODEC.decode(signed.content()).holds());
         }
     }
 
     /** The cluster is sound, so it has what a damaged object had. */
-    private Optional<List<Signed>> byServers(List<ObjectStore.Item> items) throws IOException {
+    Optional<List<Signed>> byServers(List<ObjectStore.Item> items) throws IOException {
         Map<String, Signed> listed = new HashMap<>(verified);
         listed.keySet().retainAll(items.stream().map(ObjectStore.Item::key).toList());
         List<ObjectStore.Item> unread =
@@ -117,11 +121,5 @@ final class SignedHolds {
         }));
         verified = listed;
         return more.map(_ -> List.copyOf(listed.values()));
-    }
-
-    private static HoldsAndCancels sumOf(Collection<Signed> parts) {
-        return parts.stream()
-                .map(part -> HoldsAndCancels.CODEC.decode(part.content()))
-                .reduce(HoldsAndCancels.NONE, HoldsAndCancels::plus);
     }
 }

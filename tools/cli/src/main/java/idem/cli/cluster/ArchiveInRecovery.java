@@ -3,14 +3,21 @@ package idem.cli.cluster;
 import idem.cli.archive.ArchiveWitness;
 import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
+import idem.cli.connection.ClusterOption;
 import idem.cli.connection.ClusterSafeguards;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.Safeguards.Setting;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.WitnessRecord;
 import idem.cluster.recovery.RecoveryWitness;
+import idem.cluster.transport.Signed;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +25,8 @@ import java.util.function.Supplier;
 
 /** The cluster's archive as a recovery's witness. One that can't be used gets a warning, and fences nothing. */
 final class ArchiveInRecovery implements RecoveryWitness {
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+
     private interface Step {
         void take(ArchiveWitness witness) throws IOException;
     }
@@ -86,6 +95,21 @@ final class ArchiveInRecovery implements RecoveryWitness {
                     status.safeguards().archive(),
                     witness -> witness.recovered(status),
                     "the archive does not know of this recovery, so recover again once it can be reached");
+        }
+    }
+
+    /** Must come last, since the restored nodes' own certificates may be among them. */
+    void repeatRevocations(ClusterOption cluster) throws InterruptedException {
+        String otherwise = "the archive's revocations were not repeated, so run `idem status`";
+        List<Signed> records = new ArrayList<>();
+        if (holdsAreRead
+                && withEach(found, witness -> records.addAll(witness.signedRecords()), otherwise)
+                && !WitnessRecord.sumOf(records).revoked().isEmpty()) {
+            try (ClusterClient client = cluster.connectWithoutWitness(PATIENCE)) {
+                var _ = client.access().signHolds(new Request.SignHolds(records, HoldsAndCancels.NONE));
+            } catch (IOException | CommandException | ClusterException e) {
+                Errors.warn(err, otherwise + ": " + Errors.describe(e));
+            }
         }
     }
 

@@ -100,7 +100,12 @@ final class ClusterRecoverCommand extends Subcommand {
                 recovery.recall(cluster.rememberedHolds().read());
                 recovery.countAsDestroyed(gone);
                 recovery.compareWith(cluster.memory().read());
-                return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
+                if (dryRun) {
+                    return foretell(recovery);
+                }
+                int exitCode = carryOut(recovery, config, submitted);
+                archive.repeatRevocations(cluster);
+                return exitCode;
             }
         } catch (TurnedAwayException e) {
             throw CommandException.badUsage(String.valueOf(e.getMessage()));

@@ -127,6 +127,7 @@ class SubmissionLogTest {
                 0,
                 LeaderHistory.EMPTY,
                 0,
-                List.of());
+                List.of(),
+                Set.of());
     }
 }
