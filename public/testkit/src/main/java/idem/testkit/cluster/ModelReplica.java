@@ -236,6 +236,11 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public long snapshotBytes() {
+        return 0;
+    }
+
+    @Override
     public byte[] deliver(Request.Raft request) throws IOException {
         RaftCall call = RaftCall.CALLS.decode(request.body());
         boolean admitted = switch (call) {
@@ -289,6 +294,13 @@ final class ModelReplica implements Replica {
     @Override
     public void succeed(Leader failed) {
         if (failed.equals(followed)) {
+            stand(false);
+        }
+    }
+
+    @Override
+    public void succeedResigned(long term) {
+        if (term() == term && state().log().term() == term) {
             stand(false);
         }
     }

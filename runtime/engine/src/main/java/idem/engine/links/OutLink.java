@@ -3,6 +3,7 @@ package idem.engine.links;
 import idem.engine.futures.FutureName;
 import idem.engine.links.Log.Logged;
 import idem.engine.run.Owner;
+import idem.engine.run.Taint;
 import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class OutLink {
 
     private final PacketBuffer packetBuffer;
     private final Log bytes;
+    private final Taint taint;
     private final int windowBytes;
     private Header.Route route;
     private final List<Logged> log = new ArrayList<>();
@@ -50,6 +52,13 @@ final class OutLink {
     private int roomBytes;
 
     private long replayEnd;
+
+    /** About when the receiver began the work that no committed checkpoint holds. */
+    private long unsavedSinceNs;
+
+    /** The longest that an earlier incarnation of the receiver worked on from that checkpoint. */
+    private long replaySpanNs;
+
     private int round;
     private long probedNs;
     private long backoffNs;
@@ -66,12 +75,14 @@ final class OutLink {
 
     private long coveredAtSeal;
 
-    OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, int cores) {
+    OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, Taint taint, int cores, long unsavedSinceNs) {
+        this.unsavedSinceNs = unsavedSinceNs;
         windowBytes = WINDOW_BYTES * Math.min(cores, MOST_WINDOWS);
         roomBytes = windowBytes;
         this.packetBuffer = packetBuffer;
         this.bytes = bytes;
         this.route = route;
+        this.taint = taint;
     }
 
     int node() {
@@ -180,7 +191,8 @@ final class OutLink {
         if (!isAcked()) {
             probedNs = nowNs;
             byte[] probe = route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart);
-            Header.setLong(probe, Header.REPLAY_END, replayEnd);
+            Header.setInt(probe, Header.REPLAY_LENGTH, (int) Math.max(0, replayEnd - logStart));
+            Header.setInt(probe, Header.REPLAY_SPAN, Math.clamp(replaySpanNs / 1_000_000, 0, Integer.MAX_VALUE));
             packetBuffer.add(node(), probe, probeLingerNs);
         }
     }
@@ -196,6 +208,8 @@ final class OutLink {
             lingerNs = 0;
             roomBytes = windowBytes;
             replayEnd = end();
+            replaySpanNs = Math.max(replaySpanNs, nowNs - unsavedSinceNs);
+            unsavedSinceNs = nowNs;
             probedNs = nowNs;
             goBack();
             probe(0, nowNs);
@@ -252,7 +266,12 @@ final class OutLink {
         return read(log);
     }
 
-    void commit() {
+    /** Hears that the sender's checkpoint of {@code epoch}, which it took at {@code takenNs}, has been committed. */
+    void commit(int epoch, long takenNs) {
+        if (!wasReplacedAfter(epoch)) {
+            unsavedSinceNs = takenNs;
+            replaySpanNs = 0;
+        }
         if (coveredAtSeal > logStart) {
             List<Logged> covered = log.subList(0, (int) (coveredAtSeal - logStart));
             covered.forEach(batch -> logBytes -= batch.bytes());
@@ -308,6 +327,7 @@ final class OutLink {
 
     private void transmit(Logged batch, long packetLingerNs) {
         byte[] header = route.stamp(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent++, logStart);
+        Header.setInt(header, Header.TAINT, taint.epoch());
         if (isKnown(batch)) {
             transmitAlone(header);
         } else {

@@ -3,6 +3,7 @@ package idem.engine.tasks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,9 +44,9 @@ class TaskQueueTest {
     }
 
     @Test
-    void workersGetTheLastAwaitedTasksAndThenTheOldestOthers() {
+    void workersGetTheNextAwaitedTasksAndThenTheOldestOthers() {
         addTasks(4, 3);
-        assertThat(numbersIn(queue.share(0, 4))).containsExactly(3L, 2L, 4L, 5L);
+        assertThat(numbersIn(queue.share(0, 4))).containsExactly(2L, 3L, 4L, 5L);
         assertThat(numbersIn(queue.share(0, 4))).containsExactly(6L);
         assertThat(queue.tasksPerShare()).isZero();
         assertThat(queue.unfinished()).hasSize(7).doesNotHaveDuplicates();
@@ -71,9 +72,19 @@ class TaskQueueTest {
         Set<Long> run = new HashSet<>();
         for (int stint = 0; stint < 8; stint++) {
             run.add(queue.next().number());
-            queue.rotate();
+            queue.rotate(Integer.MAX_VALUE);
         }
         assertThat(run).hasSize(4);
+    }
+
+    @Test
+    void aTaskThatGivesWayLetsOnlySoManyPassAndARestoreCanUndoThat() {
+        addTasks(5, 0);
+        queue.rotate(2);
+        assertThat(queue.unfinished()).extracting(OwnTask::number).containsExactly(1L, 2L, 0L, 3L, 4L);
+        queue.rotate(4);
+        queue.sortAwaited(Comparator.comparingLong(OwnTask::number));
+        assertThat(queue.unfinished()).extracting(OwnTask::number).containsExactly(2L, 0L, 1L, 3L, 4L);
     }
 
     private void addTasks(int awaited, int others) {
