@@ -4,6 +4,7 @@ import static idem.cli.JammedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cli.command.ExitCode;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
@@ -152,6 +153,20 @@ class WorkerNodeTest {
         assertThat(Invocation.of("cluster", "recover", "--cluster=" + cluster).exitCode())
                 .isZero();
         assertThat(Invocation.of("runs", "--cluster=" + cluster).exitCode()).isZero();
+    }
+
+    @Test
+    @OpenBug(name = "restored-cluster-serves-a-new-client", symptom = "the exit code of status")
+    void soDoesOneThatNeverReachedIt() throws Exception {
+        loseTheFounderWithItsState();
+        Backups.becomeANewClient(cluster);
+        startAgainWithFound();
+        eventually(() -> assertThat(folder.resolve("log-0")).content().contains("joined as node"));
+
+        Invocation status = Invocation.of("status", "--cluster=" + cluster);
+        assertThat(status.exitCode())
+                .as("the exit code of status, which said %s", status.out())
+                .isNotZero();
     }
 
     @Test

@@ -278,8 +278,10 @@ class RentedMachinesTest {
                 .allMatch(blob -> world.copiesOf(blob.sha256()) > 0);
     }
 
-    @Test
-    void aSpareThatVanishesBeforeItHasTakenItsReplicaHoldsUpNoOther() {
+    /** A voter that is silent keeps its replica for 15 s longer than one that refuses connections. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpareThatVanishesBeforeItHasTakenItsReplicaHoldsUpNoOther(boolean lostVoterIsSilent) {
         var scene = new Scene(Periods.on(8, 600), 8, 1);
         World world = scene.world;
         List<Server> spares = scene.spares();
@@ -287,8 +289,14 @@ class RentedMachinesTest {
         others.forEach(other -> setDraining(scene, other, true));
         spares.getFirst().logDelayNs = Scene.seconds(60);
         Server lost = scene.followers().getFirst();
-        world.kill(lost, true);
+        if (lostVoterIsSilent) {
+            world.destroy(lost);
+            scene.pass(15);
+        } else {
+            world.kill(lost, true);
+        }
         scene.pass(2);
+        assertThat(scene.voters()).contains(lost);
         others.forEach(other -> setDraining(scene, other, false));
 
         world.destroy(spares.getFirst());

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class SickClusterTest {
     private static final int NODES = Integer.getInteger("idem.nodes", 8);
-    private static final int PERIODS = Integer.getInteger("idem.periods", 40);
+    private static final int PERIODS = Integer.getInteger("idem.periods", 100);
     private static final long SEED = Long.getLong("idem.seed", 1);
     private static final int SCHEDULES_EACH = Integer.getInteger("idem.schedules", 1);
     private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());

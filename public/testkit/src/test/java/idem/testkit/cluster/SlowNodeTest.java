@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes, of which one has a tenth of its speed or less. */
@@ -193,26 +194,32 @@ class SlowNodeTest {
         }
     }
 
-    @Test
-    void aRunThatFillsAHeapWithoutItTakesItBackInsteadOfFailing() {
+    /** The run then goes at that node's pace, which at a thirtieth of the speed is about five results a minute. */
+    @ParameterizedTest
+    @CsvSource({"10, 10", "30, 2"})
+    void aRunThatFillsAHeapWithoutItTakesItBackInsteadOfFailing(int slowness, int results) {
         var scene = new Scene(JOB, 2, 1);
         World world = scene.world;
         Server slow = scene.followers().getFirst();
         world.leader().slowness = 1;
-        slow.slowness = 10;
+        slow.slowness = slowness;
         scene.await("the ejection", 3, () -> shardsOn(slow, world) == 0);
         scene.pass(1);
 
         requireNonNull(world.leader().node).runOutOfMemory(1);
 
         scene.await("its return", 5, () -> shardsOn(slow, world) > 0);
-        awaitMoreResults(scene.simulation);
+        awaitMoreResults(scene.simulation, results);
         assertThat(shardsOn(slow, world)).isPositive();
         assertThat(world.history.run().orElseThrow().phase()).isEqualTo(Phase.RUNNING);
     }
 
     private static void awaitMoreResults(ClusterSimulation simulation) {
-        int wanted = simulation.client.results.size() + 3;
+        awaitMoreResults(simulation, 10);
+    }
+
+    private static void awaitMoreResults(ClusterSimulation simulation, int results) {
+        int wanted = simulation.client.results.size() + results;
         simulation.await("no more results came", Scene.seconds(60), () -> simulation.client.results.size() >= wanted);
         assertThat(simulation.world.violations).isEmpty();
     }

@@ -75,6 +75,22 @@ class ThreeVotersTest {
         scene.await("a commit", 60, committed::isDone);
     }
 
+    /** The leader runs on, but has had no majority for just that long. */
+    @Test
+    void norOnceBothFollowersHaveStayedDownForTheirLeases() {
+        List<Server> followers = scene.followers();
+        followers.forEach(voter -> world.kill(voter, true));
+        scene.pass(CachedHardState.LENGTH.toSeconds());
+
+        world.boot(followers.getFirst());
+
+        CompletableFuture<?> committed = commit();
+        scene.pass(30);
+        assertThat(committed).isNotDone();
+        world.boot(followers.getLast());
+        scene.await("a commit", 60, committed::isDone);
+    }
+
     /** The voter that kept running lacks an entry, which the first has forgotten. Its machine may or may not have stayed up. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -74,6 +74,18 @@ class GatheringTest {
     }
 
     @Test
+    void onceItHasFilledThatNodeTheSameLeaderDoesNotGatherItAgain() {
+        Script script = runningOnOneNode();
+        fill(script, script.state().ownerOf(0));
+        script.runUntil(() -> owners(script) > 1);
+        long untilNs = script.cluster.timeline.nowNs() + 15 * SECOND;
+
+        script.runUntil(() -> owners(script) <= 15 || script.cluster.timeline.nowNs() > untilNs);
+
+        assertThat(owners(script)).isGreaterThan(15);
+    }
+
+    @Test
     void itSurvivesFillingThatNodeAndAnotherOnWhichANewLeaderGathersIt() {
         Script script = runningOnOneNode();
         fill(script, script.state().ownerOf(0));

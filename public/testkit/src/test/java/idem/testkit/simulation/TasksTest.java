@@ -145,7 +145,17 @@ public class TasksTest {
             List<Loss> moved = ahead.stream().filter(Loss::movedInBoth).toList();
             assertThat(moved).hasSizeGreaterThanOrEqualTo(ahead.size() / 2);
             assertLittleIsLost(inStep, meanOf(moved));
+            // A run that moves late gains seconds on its twin, and a few of those would hide any loss from a mean.
+            assertLittleIsLost(inStep, upperQuartileOf(moved));
         }
+    }
+
+    private static Loss upperQuartileOf(List<Loss> losses) {
+        int rank = losses.size() * 3 / 4;
+        return new Loss(
+                losses.stream().mapToLong(Loss::medianNs).sorted().toArray()[rank],
+                losses.stream().mapToLong(Loss::lastNs).sorted().toArray()[rank],
+                losses.stream().allMatch(Loss::movedInBoth));
     }
 
     private static Loss meanOf(List<Loss> losses) {

@@ -31,7 +31,7 @@ class TraitMeterTest {
 
         assertThat(read(1, 80)).extracting(Traits::stolenPermille).containsExactly(160);
 
-        assertThat(read(10, 0)).hasSizeBetween(1, 5).allMatch(traits -> traits.stolenPermille() > 50);
+        assertThat(read(10, 0)).hasSizeBetween(1, 4).allMatch(traits -> traits.stolenPermille() > 50);
     }
 
     @Test

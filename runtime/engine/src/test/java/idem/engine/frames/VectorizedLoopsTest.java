@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares loops in vectors of each width with the interpreter. For more of them, run {@code scripts/fuzz-loops}. */
@@ -73,13 +74,13 @@ class VectorizedLoopsTest {
                 .isGreaterThan(80);
     }
 
-    /** The second run goes back and forth between kernels and scalar code, as a node does. */
+    /** The second run goes back and forth between kernels and scalar code, as a node does, and gives up the kernels that don't pay. */
     @ParameterizedTest
-    @ValueSource(strings = {WIDEST, AVX2 + " " + WastefulLoops.OPTIONS})
-    void soDoThoseInWhichVectorsWasteWork(String machine) throws Exception {
+    @CsvSource({WIDEST + ", 40", AVX2 + " " + WastefulLoops.OPTIONS + ", 25"})
+    void soDoThoseInWhichVectorsWasteWork(String machine, int floor) throws Exception {
         assertThat(Integer.parseInt(run(machine, LoopFuzzer.class, "" + RandomLoops.FIRST_SEED_WITH_WASTE, "100")))
                 .as("loops that ran in vectors")
-                .isGreaterThan(25);
+                .isGreaterThan(floor);
     }
 
     @ParameterizedTest

@@ -40,7 +40,18 @@ class BottlenecksTest {
     }
 
     @Test
-    void soDoesOneInARunWhoseEveryRoundEmptiesSomeOtherNode() {
+    void norIsItGivenALostNodesShardsThoughItIsTheEmptiest() {
+        pass(4, WaitKind.RUNNING, _ -> LAST);
+        pass(2, WaitKind.CORE, result -> result % 2 == 0 ? LAST : result % NODES);
+        pass(15, WaitKind.CORE, result -> result % NODES);
+
+        assertThat(run.shrinkTo(run.members.subList(0, NODES - 2)).values())
+                .isNotEmpty()
+                .doesNotContain(LAST);
+    }
+
+    @Test
+    void itLosesLoadInARunWhoseEveryRoundEmptiesSomeOtherNodeToo() {
         pass(4, WaitKind.RUNNING, _ -> LAST);
         long had = run.shardsOn(LAST);
 

@@ -65,6 +65,21 @@ class ChosenMachinesTest {
                         IntStream.range(VOTERS + (NODES - VOTERS) / 6, NODES).toArray());
     }
 
+    /** The sixth that is left out is full, so the machines that become bad now can only push others out of it. */
+    @Test
+    void onlyMachinesThatAreClearlyWorseTakeTheirPlace() {
+        start(node -> node % 6 == 0 ? BAD : USUAL);
+        assertThat(IntStream.of(run.owners)).noneMatch(node -> node % 6 == 0);
+
+        rate(node -> node % 6 == 0 ? BAD : node % 12 == 7 ? BAD * 24 / 25 : USUAL);
+        run.run(60);
+        assertThat(run.moves).isZero();
+
+        rate(node -> node % 6 == 0 ? BAD : node % 12 == 7 ? BAD / 2 : USUAL);
+        run.run(30);
+        assertThat(IntStream.of(run.owners)).noneMatch(node -> node % 12 == 7);
+    }
+
     @Test
     void aClusterThatCountsAsSmallUsesEveryMachine() {
         run.rebalancer.hearScale(ClusterScale.SMALL);

@@ -113,7 +113,8 @@ class DedicationTest {
         apply(rebalancer.house(owners, left, Map.of()));
         assertThat(shardsOn(owners[hubs[0]])).hasSizeGreaterThan(1);
 
-        var _ = rebalancer.improve(owners.clone(), left, 58_000_000_000L);
+        // A search waits for two seconds after any change of owners, since the new ones may still be replaying.
+        assertThat(rebalancer.improve(owners.clone(), left, 58_000_000_000L)).isEmpty();
         apply(rebalancer.improve(owners.clone(), left, 60_000_000_000L));
 
         assertThat(shardsOn(owners[hubs[0]])).containsExactly(hubs[0]);

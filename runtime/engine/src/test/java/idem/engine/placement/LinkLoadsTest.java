@@ -2,9 +2,13 @@ package idem.engine.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
+import idem.engine.trace.ResultTrace;
+import idem.engine.trace.Span;
+import idem.engine.trace.WaitKind;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -81,6 +85,33 @@ class LinkLoadsTest {
         trafficOf = shard -> receiving(shard % NODES == crowded ? 7 : 5, 0);
 
         assertThat(run(30).values()).isNotEmpty().doesNotContain(crowded);
+    }
+
+    @Test
+    void aNodeWhoseReplayRoundsWaitForKeepsItsShards() {
+        assertThat(runWaitingFor(WaitKind.REPLAY, 30)).isEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "node-with-a-slow-link-keeps-its-shards", symptom = "the shards that left")
+    void oneWhoseLinkTheyKeepWaitingForLosesMostOfThem() {
+        assertThat(runWaitingFor(WaitKind.NETWORK, 30).keySet())
+                .filteredOn(shard -> shard % NODES == BUSY_NODE)
+                .as("the shards that left")
+                .hasSizeGreaterThan(WORKERS / NODES / 2);
+    }
+
+    /** Results come four a second, and each has waited for the busy node for most of its half second. */
+    private Map<Integer, Integer> runWaitingFor(WaitKind kind, int seconds) {
+        Map<Integer, Integer> moves = new TreeMap<>();
+        for (int result = 0; result < 4 * seconds; result++) {
+            long startUs = nowNs / 1_000 + 250_000L * (result % 4);
+            long endUs = startUs + 500_000;
+            var wait = new Span(kind, BUSY_NODE, Span.NO_NODE, "", "", startUs, endUs, 300_000);
+            rebalancer.hear(new ResultTrace("", kind, Span.NO_NODE, startUs, List.of(wait), Map.of(), 0, endUs, endUs));
+            moves.putAll(run(result % 4 == 3 ? 1 : 0));
+        }
+        return moves;
     }
 
     private void overloadOneNode() {

@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static idem.cluster.node.DeletedRunsTest.recover;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeLog;
 import idem.cluster.index.RecordLog;
@@ -79,9 +80,19 @@ class HoldsOfVersion020Test {
         }
     }
 
+    @Test
+    @OpenBug(name = "deleted-run-comes-back-held", symptom = "the runs that came back")
+    void aRunThatWasReleasedAndDeletedStaysDeleted() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            logRelease(cluster, deleteWhileTheLastDiskIsAway(cluster, HELD_AT_MS));
+
+            assertThat(runsOnDisks(cluster)).as("the runs that came back").isEmpty();
+        }
+    }
+
     /** Its disks are the same as if another history had held it again, by a clock that was behind. */
     @Test
-    void aRunThatWasReleasedAndDeletedComesBackHeldAndIsListed() throws Exception {
+    void oneThatComesBackHeldIsListedAndGoesWithItsHold() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             RunStatus run = deleteWhileTheLastDiskIsAway(cluster, HELD_AT_MS);
             logRelease(cluster, run);

@@ -177,6 +177,29 @@ class RestartMarkerTest {
     }
 
     @Test
+    void aVoterThatWasDownServesNobodyBesideAnotherThatWasCutOff() throws Exception {
+        try (var cluster = found(3)) {
+            cluster.record("saved");
+            List<Address> nodes = cluster.addresses();
+            Set<Address> all = Set.copyOf(nodes);
+            cluster.kill(nodes.subList(0, 1));
+            cluster.setFaults(nodes.get(1), Faults.NONE.withCuts(all, all));
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            // No recovery is quicker. For all that the two can tell, the third goes through one meanwhile.
+            Thread.sleep(CachedHardState.LENGTH);
+            cluster.kill(nodes.subList(2, 3));
+            cluster.setFaults(nodes.get(1), Faults.NONE);
+
+            cluster.start(nodes.subList(0, 1));
+
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            cluster.start(nodes.subList(2, 3));
+            cluster.awaitSettled(3);
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
+    @Test
     void aVoterThatWasDownServesNobodyBesideAnotherThatHasRestarted() throws Exception {
         try (var cluster = found(3)) {
             cluster.record("saved");

@@ -7,6 +7,7 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.KeptConnections;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.ledger.RunSerials;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
@@ -14,6 +15,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,9 +39,11 @@ class SmallRunsTest {
     void anOutlineDescribesOnlyTheRunsThatAreNamed() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             var program = Verifier.check(ProgramSource.ofClass(Greeting.class), MemoryInput.EMPTY);
+            List<RunSerial> serials = new ArrayList<>();
             for (int run = 0; run < 3; run++) {
                 cluster.client.await(
                         cluster.client.submit("greeting", program, new byte[1], Map.of()), _ -> {}, _ -> {});
+                serials.add(cluster.client.latestSerial());
             }
             List<String> all = cluster.client.status().runs().stream()
                     .map(RunStatus::identity)
@@ -50,8 +54,7 @@ class SmallRunsTest {
             assertThat(outline.runs()).map(RunStatus::identity).containsExactly(all.getFirst(), all.getLast());
             assertThat(outline.runs()).allMatch(run -> run.results() == 1);
             assertThat(outline.keptRuns().countBeyond(RunSerials.NONE)).isEqualTo(all.size());
-            assertThat(outline.keptRuns().contains(cluster.client.latestSerial()))
-                    .isTrue();
+            assertThat(serials).doesNotHaveDuplicates().allMatch(outline.keptRuns()::contains);
         }
     }
 
