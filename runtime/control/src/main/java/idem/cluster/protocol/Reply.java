@@ -14,6 +14,7 @@ import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.RunSerial;
+import idem.cluster.transport.Signed;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -49,6 +50,10 @@ public sealed interface Reply {
 
         /** A caller knows by these that a leader is there, and has not begun the request. */
         public static final NotYet BUSY = new NotYet("the leader has more requests than it can serve");
+
+        /** A client knows by these that the voters need no help. */
+        public static final NotYet LED =
+                new NotYet("the control group has a leader, which is busy or out of this client's reach");
 
         /** A node knows by these that it has met another founding of its cluster. */
         public static final NotYet FOUNDED_AGAIN = new NotYet(
@@ -103,6 +108,8 @@ public sealed interface Reply {
     record Changes(List<Change> records, ChangeIds held) implements Reply {}
 
     record Revoked(Set<String> serials) implements Reply {}
+
+    record SignedHolds(Signed holds) implements Reply {}
 
     record Allowance(long millis) implements Reply {}
 
