@@ -232,6 +232,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.
 - [restored-checks](restored-checks.md): the checks of the promises that had become weaker, three faults of the checker, and the promises that it lacked.
 - [restored-tests](restored-tests.md): the tests that were loosened up to 0.2.0, and how each was restored.
+- [tests-as-strict-as-they-were](tests-as-strict-as-they-were.md): the tests that were loosened after 0.2.0, the bugs that left the list, and a verdict on each.
 - [weak-tests](weak-tests.md): the fault tests that were loosened or may fail by chance, and the state of each.
 - [unexplained-events](unexplained-events.md): thirteen events with no known cause, and what a second look found.
 - [contradictions-in-the-manual](contradictions-in-the-manual.md): eleven places where two pages disagreed, and which promise was kept.

@@ -26,4 +26,4 @@ files and options of its first start, at which it must begin the cluster. A time
 **Open** as `found-left-on-begins-a-second-cluster`, where no surviving node has been in touch, and the client has no note and no archive. The founders and the client then have just the bytes and messages of a first start.
 `WorkerNodeTest.soDoesOneThatNeverReachedIt` is expected to fail.
 
-**Later,** [a permit](../founding-permit.md) limited the option to a cluster's first hour, and [the clients' memory](../clients-remember.md) replaced their note. That ended this entry.
+**Later,** [a permit](../founding-permit.md) limited the option to a cluster's first hour, and [the clients' memory](../clients-remember.md) replaced their note. What is left, a new client within that hour, is part of the open bug [`restored-cluster-serves-a-new-client`](restored-cluster-serves-a-new-client.md), and `soDoesOneThatNeverReachedIt` still shows it.

@@ -22,3 +22,11 @@ If a client of another history held the deleted run again for the same reason, w
 **Open** as `old-holds-go-by-the-clock`. `HoldsOfVersion020Test.evenIfThatClientsClockWasBehind` is expected to fail. It shows the lost run, and not the one that stays.
 
 **Ended** by taking that fix out: [a doubtful hold now stands, and is listed](../restores-and-fences.md#old-holds-and-erased-workers).
+
+## Why it stays open
+That ended the loss, and brought the first bug back. It breaks the promise that a deleted run does not return with an old disk, so it is listed as `deleted-run-comes-back-held`.
+
+No rule ends both. In one history a run is held at time 1, and released and deleted at time 2, while a disk is away. In the other, that disk is also recovered by itself, and a client whose clock shows time 1 holds the run again for the same reason.
+Version 0.2.0 gave a hold no name, so the disks have the same records of it in both. The run must go in the first, and stay in the second. We keep it, since a second deletion costs one command, and a lost run can't be had back.
+
+`HoldsOfVersion020Test.aRunThatWasReleasedAndDeletedStaysDeleted` is expected to fail. It differs from `evenIfThatClientsClockWasBehind`, which must pass, only in the date of the hold.

@@ -42,4 +42,4 @@ Only a witness outside these machines breaks the second assumption. That is what
 call has ended (`RollCall`). A node that has heard of a later era answers nothing while it stops. `MissedRecoveryTest.votersThatStartAgainCallItBeforeTheyServe` fails without that.
 It delays the first answer by up to 2 s for every 64 servers that are silent. A server that takes longer can't be told from a dead one. The tester's script still shows the bug, since nothing recovered is up in it.
 
-**Ended** by giving up the first assumption: a recovery now [fences the old group or is refused](../restores-and-fences.md#fencing).
+**Ended** by giving up the first assumption: a recovery now [fences the old group or is refused](../restores-and-fences.md#fencing). If the old voters were named as destroyed and start all the same, that is the open bug [`false-destroyed-gives-two-groups`](one-false-destroyed-gives-two-groups.md#what-is-left).

@@ -13,7 +13,7 @@ Every file and memory of theirs is the same in both, and so is all that a client
 The same argument covers two machines that go back to a time when they were two of three voters, founders that lose all their folders within the permit's hour, a voter that is restored with its memory, and a folder that has voted as a copy at the same address.
 In each, the nodes that answer hold what they would in a history with no loss. Founding by a command that is run once would end the second, but only by taking `--found` from every script that follows the manual.
 
-**Tests.** `OpenGroupBugsTest.norDoTheyServeAClientThatHasSeenNothing` and `norDoTwoMachinesOfAGroupThatHasGrownSince` ask for the refusal again, and are expected to fail.
+**Tests.** `OpenGroupBugsTest.norDoTheyServeAClientThatHasSeenNothing` and `norDoTwoMachinesOfAGroupThatHasGrownSince` ask for the refusal again, and are expected to fail. So does `WorkerNodeTest.soDoesOneThatNeverReachedIt`, for a second founding on real processes.
 
 ## A client with a record
 Two restores fool even that. They are the open bug `restore-passes-for-a-later-state`, with two cases in `ClientMemoryTest`.
