@@ -78,6 +78,7 @@ final class CheckpointScheduler {
     private long calledNs;
     private long committedCallNs;
     private long tookNs;
+    private long mostTookNs = Long.MAX_VALUE;
     private long earliestNs;
     private long earliestWhileAheadNs;
     private long latestNs;
@@ -118,6 +119,7 @@ final class CheckpointScheduler {
     void called(long nowNs) {
         waitingSinceNs = OptionalLong.empty();
         calledNs = nowNs;
+        mostTookNs = Long.MAX_VALUE;
     }
 
     long sinceCallNs(long nowNs) {
@@ -134,7 +136,8 @@ final class CheckpointScheduler {
      */
     void completed(long nowNs, long longestSnapshotNs, long costNs, double busiestNode) {
         budget.observe(costNs);
-        tookNs = nowNs - calledNs;
+        // Once a loss has met them, the checkpoints wait for its verdict and its recovery, which the next ones will not.
+        tookNs = Math.min(nowNs - calledNs, mostTookNs);
         committedCallNs = calledNs;
         restingSinceNs = nowNs;
         knowsOfRest = true;
@@ -181,6 +184,7 @@ final class CheckpointScheduler {
      */
     void lost(long nowNs) {
         budget.lost(nowNs);
+        mostTookNs = Math.min(mostTookNs, Math.max(tookNs, nowNs - calledNs));
         replayedByNs = nowNs + LARGE_REPLAY_NS;
         if (!putOff) {
             putOff = true;

@@ -90,6 +90,7 @@ public final class Rebalancer {
     private long searchDueNs;
     private long steadyAtNs;
     private double waitSeconds;
+    private boolean hasPutDrainOff;
     private boolean sized;
     private boolean outgrewNode;
 
@@ -249,7 +250,7 @@ public final class Rebalancer {
 
     /** Returns the moves that are worth making now, which are mostly none. Ask as often as they could be made. */
     public Map<Integer, Integer> improve(int[] owners, List<Member> members, long nowNs) {
-        if (!isSearchDue(owners, members.size(), nowNs)) {
+        if (!isSearchDue(owners, members, nowNs)) {
             return Map.of();
         }
         if (nowNs - measuredNs >= ROUND_NS / 2) {
@@ -300,9 +301,12 @@ public final class Rebalancer {
         return moves;
     }
 
-    /** New owners put a search off until they have reported, since their shards may still be replaying. */
-    private boolean isSearchDue(int[] owners, int nodes, long nowNs) {
-        if (!Arrays.equals(owners, lastOwners)) {
+    /** New owners put a search off until they have reported, since their shards may still be replaying. They put a drain off only once. */
+    private boolean isSearchDue(int[] owners, List<Member> members, long nowNs) {
+        if (!hasPutDrainOff && !Arrays.equals(owners, lastOwners)) {
+            hasPutDrainOff = members.stream()
+                    .filter(Member::draining)
+                    .anyMatch(member -> IntStream.of(owners).anyMatch(owner -> owner == member.node()));
             lastOwners = owners;
             // A node that has just been given every shard is busy restoring them, and shows none of their ties.
             searchDueNs = nowNs + (isGathered(owners) ? (long) (Assignment.HORIZON_SECONDS * 1e9) : 2 * ROUND_NS);
@@ -310,7 +314,8 @@ public final class Rebalancer {
         if (nowNs - searchDueNs < 0) {
             return false;
         }
-        searchDueNs = nowNs + Math.max(ROUND_NS, SEARCH_GAP_NS_PER_NODE * nodes);
+        hasPutDrainOff = false;
+        searchDueNs = nowNs + Math.max(ROUND_NS, SEARCH_GAP_NS_PER_NODE * members.size());
         return true;
     }
 

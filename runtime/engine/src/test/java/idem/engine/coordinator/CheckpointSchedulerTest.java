@@ -22,6 +22,19 @@ class CheckpointSchedulerTest {
     }
 
     @Test
+    void aRoundThatALossHasStretchedEarnsNoLongerRest() {
+        checkpoint(300, 10, 0.8);
+        nowMs += 6_000;
+        calledMs = nowMs;
+        scheduler.called(calledMs * MS);
+        scheduler.lost((calledMs + 200) * MS);
+        nowMs += 7_000;
+        scheduler.completed(nowMs * MS, 10 * MS, 0, 0.8);
+
+        assertThat(restMs(sinceMs -> sinceMs / 10)).isEqualTo(6_000);
+    }
+
+    @Test
     void theFirstCallWaitsForAFewSecondsIfTheWiringsStateIsLarge() {
         scheduler.starts(100_000);
         assertThat(scheduler.isDue(1_500 * MS)).isTrue();

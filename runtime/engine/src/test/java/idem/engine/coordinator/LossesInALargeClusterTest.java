@@ -2,6 +2,7 @@ package idem.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.checkpoint.NewLayers;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -19,6 +20,7 @@ import idem.engine.run.RunState;
 import idem.engine.wire.PacketKind;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -260,6 +262,37 @@ class LossesInALargeClusterTest {
     }
 
     @Test
+    void norOnceEveryHostIsIdle() {
+        List<NewLayers> layers = Collections.nCopies(NODES, new NewLayers(List.of(), 0));
+        state = state.apply(new RunCommand.Commit(state.execution().epoch(), layers, RunCommand.Verdict.MOVING, 0));
+        pass(50);
+        nowMs += 3_000;
+        int node = state.ownerOf(100);
+        members.set(node, new Member(node, node, node, 1, false, true));
+        byte[] idle = status(true, false, 0, WorkAtRisk.NONE);
+        members.forEach(member -> coordinator.receive(member.node(), idle));
+
+        pass(1_000);
+
+        assertThat(askedToMove).isZero();
+        assertThat(called).isTrue();
+    }
+
+    @Test
+    void aDrainWaitsForTheReplaysButNotForEver() {
+        loseOwnerOf(7);
+        members.replaceAll(old -> old.node() == state.ownerOf(100)
+                ? new Member(old.node(), old.node(), old.disk(), 1, false, true)
+                : old);
+
+        pass(2_500);
+        assertThat(askedToMove).isZero();
+
+        pass(3_000);
+        assertThat(askedToMove).isPositive();
+    }
+
+    @Test
     void lendersGetANewListOnlyOnceMuchOfTheirsIsWrong() {
         int lender = state.ownerOf(400);
         coordinator.receive(lender, status(true, Direction.Borrowers.NONE.digest()));
@@ -373,10 +406,14 @@ class LossesInALargeClusterTest {
     }
 
     private byte[] status(boolean canLend, int borrowersDigest, WorkAtRisk exposure) {
+        return status(false, canLend, borrowersDigest, exposure);
+    }
+
+    private byte[] status(boolean idle, boolean canLend, int borrowersDigest, WorkAtRisk exposure) {
         return new Report.Status(
                         state.execution().epoch(),
                         false,
-                        false,
+                        idle,
                         false,
                         false,
                         true,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.Calls;
@@ -127,6 +128,21 @@ class LostGroupTest {
 
             assertThat(status.generation()).isNotEqualTo(ClusterGeneration.FIRST);
             assertGoesOn(cluster, run);
+        }
+    }
+
+    @Test
+    @OpenBug(name = "new-group-replays-from-the-start", symptom = "the commit that it goes on from")
+    void itGoesOnFromACheckpointThatHasSurvived() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            long run = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
+            cluster.awaitStatus(status -> status.runs().getFirst().committedEpoch() > 4);
+            loseTheGroup(cluster);
+
+            RunStatus found = recover(cluster).status().runs().getFirst();
+            cluster.client.cancel(run);
+
+            assertThat(found.committedEpoch()).as("the commit that it goes on from").isGreaterThan(4);
         }
     }
 
