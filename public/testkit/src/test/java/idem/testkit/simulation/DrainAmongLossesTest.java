@@ -45,7 +45,8 @@ class DrainAmongLossesTest {
         int before = script.state().execution().shards().get(shard).owner().since();
         while (script.state().execution().shards().get(shard).owner().since() == before) {
             int epoch = script.state().execution().epoch();
-            var move = new RunCommand.Move(shard, script.nodeWithout("talker", "listener", "ticker").number, RunCommand.Cause.PLACEMENT);
+            var move = new RunCommand.Move(
+                    shard, script.nodeWithout("talker", "listener", "ticker").number, RunCommand.Cause.PLACEMENT);
             var _ = script.leader().propose(new RunCommand.Reassign(epoch, List.of(move)));
             script.runUntil(() -> script.state().execution().epoch() > epoch);
         }

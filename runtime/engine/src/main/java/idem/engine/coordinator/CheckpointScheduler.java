@@ -136,7 +136,8 @@ final class CheckpointScheduler {
      */
     void completed(long nowNs, long longestSnapshotNs, long costNs, double busiestNode) {
         budget.observe(costNs);
-        // Once a loss has met them, the checkpoints wait for its verdict and its recovery, which the next ones will not.
+        // Once a loss has met them, the checkpoints wait for its verdict and its recovery, which the next ones will
+        // not.
         tookNs = Math.min(nowNs - calledNs, mostTookNs);
         committedCallNs = calledNs;
         restingSinceNs = nowNs;

@@ -609,12 +609,14 @@ public final class Coordinator {
                         && scheduler.isDue(nowNs)
                         && !(waitsForEveryNode(now) && results.awaitsReplays() && scheduler.waitsForAgreement(nowNs)));
         // A move would begin the search for the end again.
-        boolean isEnding = now.epoch().isIdle() || (seemsOver && termination.census().held() == 0);
+        boolean isEnding =
+                now.epoch().isIdle() || (seemsOver && termination.census().held() == 0);
         // Each change of owners has the hosts of a run that is recovering agree anew.
         boolean isBadTime = awaitsVerdict
                 || results.isWithholding()
                 || (waitsForEveryNode(now) && (results.awaitsReplays() || scheduler.isImminent(nowNs)));
-        boolean mayMove = !isEnding && (!isBadTime || drainFirst.isOverdue(nowNs)) && !(due && movedSinceCommit(now.execution()));
+        boolean mayMove =
+                !isEnding && (!isBadTime || drainFirst.isOverdue(nowNs)) && !(due && movedSinceCommit(now.execution()));
         boolean moving = mover.rebalance(now, mayMove, due, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);

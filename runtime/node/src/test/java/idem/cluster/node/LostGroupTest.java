@@ -142,7 +142,9 @@ class LostGroupTest {
             RunStatus found = recover(cluster).status().runs().getFirst();
             cluster.client.cancel(run);
 
-            assertThat(found.committedEpoch()).as("the commit that it goes on from").isGreaterThan(4);
+            assertThat(found.committedEpoch())
+                    .as("the commit that it goes on from")
+                    .isGreaterThan(4);
         }
     }
 
