@@ -17,6 +17,12 @@ By reasoning, nor is one caught that then waits for ever within that request or 
 **An attempt at it was undone.** `Arrears` failed a replay that still owed words after a hundred reviews. The open case then passed, but a sound run of `WithheldResultsTest` was failed as not deterministic, since its replay was long.
 Any limit has such a run. To count sent requests in the age would catch a replay that goes on sending, but changes the meaning of a batch.
 
+**A second design was worked out, and not built.** Loops poll, so an object could count its polls since its age last changed, at no cost in the loop, and each segment could carry that count's logarithm. A replay that had polled far more at the same age would have differed.
+But the count is not a function of the program. A loop that runs in vectors skips its polls, and each machine decides that by timing. A task may run in its caller's turn or on another node. A class's initializer runs only for the first object on a node that needs it.
+Each of those can make a sound replay poll millions of times more than the first execution did, and would have to be taken out of the count, as would any that we had missed. A miss fails a sound run and disputes its results, which is worse than this bug, for which a machine must be faulty.
+
+Since [taints](../tainted-results.md), such a run still saves the results that no replay has influenced. So the tests restart the neighbour as well, whose result shows whether the gate has opened.
+
 **Test.** `DivergenceTest.aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds` and the four cases of `soDoesOneThatPublishesNothingAfterwards` fail without the fix. `soDoesOneThatOnlyComputesAfterwards` is expected to fail.
 
 **Cost.** Ages are written as differences, which mostly take no byte of their own. They take 8 bytes of heap at each end of a channel. The effect on speed was not measured. Batches and checkpoints changed, and only one build reads those.
