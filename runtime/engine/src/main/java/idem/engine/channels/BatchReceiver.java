@@ -60,7 +60,7 @@ public final class BatchReceiver {
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, taint, new WordCursor(batch.array(), futuresStart, end));
-        reader.watcher = pacer.watcherOf(fromShard);
+        reader.watcher = pacer.watcherOf(fromShard, nowNs);
         long segmentsBefore = reader.segments;
         long leastSlackNs = reader.read(in.seek(segmentsStart), segmentsEnd, batch, cells, nowNs);
         // Words that were dropped as repeats, credit, pins and comparisons change no object's history.

@@ -16,6 +16,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Signed;
 import idem.engine.run.Phase;
 import java.io.IOException;
 import java.time.Duration;
@@ -260,7 +261,7 @@ final class LeaderClient {
         AwakeDeadline endOfRecovery = null;
         while (true) {
             try {
-                return outside == null ? ask.get() : outside.vouchFor(ask);
+                return outside == null ? ask.get() : outside.vouchFor(ask, this::signHolds);
             } catch (StaleClusterException stale) {
                 if (endOfRecovery == null || !stale.isFence()) {
                     // The leader then suspends deletions, since the later state may have had a hold.
@@ -271,7 +272,8 @@ final class LeaderClient {
                     throw stale;
                 }
                 if (endOfRecovery.hasPassed()) {
-                    overdue(String.valueOf(stale.getMessage()));
+                    overdue("a recovery has not ended, as its fence in the archive shows;"
+                            + " if none is under way, start every node, and run `idem cluster recover` again");
                     endOfRecovery.restart();
                 }
                 pause(FENCE_PAUSE);
@@ -280,6 +282,10 @@ final class LeaderClient {
                 pause(Timeouts.SLOW_ANSWER);
             }
         }
+    }
+
+    Signed signHolds(Request.SignHolds request) {
+        return ask(request, Reply.SignedHolds.class).holds();
     }
 
     private Reply awaitAnswer(Request request, Class<? extends Reply> expected) {
@@ -447,37 +453,52 @@ final class LeaderClient {
         config.founders().stream()
                 .limit(MOST_NAMED)
                 .forEach(node -> probes.put(node, calls.send(node, new Request.WhyNoLeader(), Timeouts.ANSWER)));
-        String nodes = probes.entrySet().stream()
-                .map(probe -> probe.getValue()
-                        .handle((_, failure) ->
-                                failure == null ? probe.getKey() + " is up" : trouble(probe.getKey(), failure))
-                        .join())
-                .collect(Collectors.joining(", "));
         for (CompletableFuture<Reply> probe : probes.values()) {
             if (probe.exceptionally(_ -> SILENCE).join() instanceof Reply.Refused(String why)) {
                 return "no leader answered in " + patience.toSeconds() + " s: " + why;
             }
         }
+        if (probes.values().stream()
+                .anyMatch(probe -> Reply.NotYet.LED.equals(
+                        probe.exceptionally(_ -> SILENCE).join()))) {
+            return stillNot(Reply.NotYet.LED);
+        }
         List<Address> up = probes.keySet().stream()
                 .filter(node -> !Objects.requireNonNull(probes.get(node)).isCompletedExceptionally())
                 .toList();
-        String awaited = probes.values().stream()
+        List<String> reasons = probes.values().stream()
                 .map(probe -> probe.exceptionally(_ -> SILENCE).join())
                 .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
-                .filter(why -> up.stream().noneMatch(node -> advisesGivingUp(why, node)))
+                .toList();
+        String awaited = reasons.stream()
+                .filter(why -> up.stream().noneMatch(node -> takesForDown(why, node)))
                 .findFirst()
                 .orElse("");
+        String nodes = probes.entrySet().stream()
+                .map(probe -> probe.getValue()
+                        .handle((_, failure) -> failure == null
+                                ? describeUp(probe.getKey(), reasons)
+                                : trouble(probe.getKey(), failure))
+                        .join())
+                .collect(Collectors.joining(", "));
+        // A voter that knows what the group is waiting for also knows whether a recovery could help.
         String found = "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited;
-        return awaited.contains("`idem cluster recover")
+        return !awaited.isEmpty()
                 ? found
                 : found
                         + "; most voters must be up and in touch, or all of them at a cluster's first start;"
                         + " only if some are lost for good, see `idem cluster recover`";
     }
 
-    /** The voters may be cut off from a node that this client reaches. */
-    private static boolean advisesGivingUp(String why, Address node) {
-        return Pattern.compile("--destroyed (\\S+,)?" + Pattern.quote(node.toString()) + "[,`]")
+    private static String describeUp(Address node, List<String> reasons) {
+        boolean isMissed = reasons.stream().anyMatch(why -> takesForDown(why, node));
+        return node + " is up" + (isMissed ? " but still starting or cut off" : "");
+    }
+
+    /** The voters may not hear a node that this client reaches. */
+    private static boolean takesForDown(String why, Address node) {
+        return Pattern.compile("(start the nodes at \\[|--destroyed )([^\\]`]+, ?)?" + Pattern.quote(node.toString())
+                        + "[,`\\]]")
                 .matcher(why)
                 .find();
     }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,22 @@ class CacheFolderTest {
         assertThat(usedBytes()).isEqualTo(3L * FILE.length);
     }
 
+    /** A node does this every two seconds. Adding all the sizes up for each run took it several. */
+    @Test
+    void findingThatManyRunsFitTakesNextToNoWork() throws IOException {
+        for (int run = 0; run < 20_000; run++) {
+            Files.createDirectory(root.resolve("run-" + run));
+        }
+        CacheFolder folder = open();
+        var _ = folder.filesOf("none");
+        long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
+        folder.shrink(List.of());
+
+        assertThat(Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs))
+                .isLessThan(Duration.ofSeconds(1));
+    }
+
     @Test
     void itGivesWayToTheStoreAlsoAfterARestart() {
         CacheFolder before = open();
@@ -68,6 +86,18 @@ class CacheFolderTest {
         room = 4_000;
         folder.shrink(List.of("a"));
         assertThat(folder.filesOf("a")).singleElement().asString().endsWith("2.tapes");
+    }
+
+    @Test
+    void itKnowsWhichRunsHaveLackedRoom() {
+        CacheFolder folder = open();
+        Stream.of("evicted", "trimmed", "whole", "late").forEach(run -> folder.add(run, "1", FILE, List.of()));
+        folder.add("refused", "1", FILE, List.of("trimmed", "whole", "late"));
+        room = 8_000;
+        folder.shrink(List.of("trimmed", "whole", "late"));
+
+        assertThat(Stream.of("evicted", "trimmed", "whole", "late", "refused").filter(folder::hasLackedRoomFor))
+                .containsExactly("evicted", "trimmed", "refused");
     }
 
     @Test
