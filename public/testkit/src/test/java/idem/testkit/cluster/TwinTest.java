@@ -7,19 +7,23 @@ import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.store.RetentionClass;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.frames.FaultyCore;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
+import idem.engine.shard.Tuning;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Dice;
+import idem.testkit.simulation.Noise;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Verdict;
 import idem.testkit.simulation.Violation;
 import idem.testkit.simulation.Violation.Promise;
 import idem.testkit.simulation.Workload;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -73,6 +77,39 @@ class TwinTest {
         });
 
         assertThat(verdict.violations()).isEmpty();
+    }
+
+    /** A chunk that two of a twin's results share is kept only until the first is claimed. */
+    @Test
+    void aTwinNeedsNoChunkOfWhatItClaims() {
+        int recoveries = ClusterSimulation.onOwnThread(() -> {
+            Conditions standard = Conditions.standard(4);
+            Conditions small =
+                    standard.with(new Tuning(standard.settings().tuning().sliceNs(), 64, 1 << 10, false));
+            ClusterSimulation simulation = cluster(Noise.of(1, 2, 100 << 10).subject(), small, 1);
+            World world = simulation.world;
+            assertThat(simulation.start()).isTrue();
+            simulation.await(
+                    "the twin stored no chunk",
+                    60 * Timeline.SECOND,
+                    () -> world.history
+                            .ledger()
+                            .run(2)
+                            .filter(twin -> !twin.state().openChunks().isEmpty())
+                            .isPresent());
+            String chunk =
+                    Collections.min(run(simulation, 2).state().openChunks().keySet());
+            world.servers.forEach(
+                    server -> server.disk.blobs.remove(new ModelDisk.Copy(chunk, new RetentionClass.Durable())));
+
+            simulation.await(
+                    "the twin claimed nothing",
+                    600 * Timeline.SECOND,
+                    () -> !run(simulation, 2).claims().isEmpty());
+            return run(simulation, 2).state().recoveries();
+        });
+
+        assertThat(recoveries).as("the times that the twin started afresh").isZero();
     }
 
     /** The run keeps none of its wiring's input, so no node can wire its twin. */

@@ -563,6 +563,9 @@ public final class Coordinators {
             rejectedBlobs.ownersChanged(run);
         }
         List<BlobRef> blobs = switch (command) {
+            // A twin's claim keeps no bytes, so a chunk that it shares with an earlier claim may be gone.
+            case RunCommand.Save _
+            when term.ledger().run(run).filter(RunRecord::isTwin).isPresent() -> List.of();
             case RunCommand.Save save ->
                 ResultList.of(save.results()).blobs().distinct().toList();
             case RunCommand.Keep keep -> keep.chunks();
