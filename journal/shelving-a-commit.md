@@ -30,5 +30,5 @@ Nothing else is left of the execution that was under way. Interim checkpoints ar
 ## Results
 In the simulator of 16 nodes, a run that had worked for half an hour waited for over three minutes, and now computes within 6 s of the crash.
 
-On twelve real nodes, which shared four overloaded cores, we killed seven when a run had saved 537 of its 900 results in about two minutes. It went back within 8 s, and `status` named the holders.
+On twelve real nodes, which shared four overloaded cores, we killed seven when a run had saved 537 of its 900 results. It had gone back when we looked after 13 s, and `status` named the holders.
 We started them again 32 s after the kill. The run went on from the shelved commit, and saved new results between 57 and 78 s after the kill. Its last result was that of another run, which never went back. That is one trial, and nothing was timed on a large cluster.
