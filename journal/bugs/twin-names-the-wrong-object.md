@@ -18,6 +18,9 @@ object hardly ever does. And the turn that sent the difference was dropped: it e
 
 The log is bounded, so a cause that is older than it, or than its shard's last move, is still not found. Nor is an object whose turns never end with equal counts. The original trial was not repeated.
 
+A later change of timing had seed 18 move the book just before the turn that sent the difference. That was its first logged turn on the new node, so nothing earlier could be lined up, and no object was named.
+The log now also has each object as it was when it arrived.
+
 **Test.** `TwinTest.anObjectThatWasOnlySentTheDifferenceIsNotBlamed`.
 
 **Cost.** Two more fields in the protocol. A confirmed run logs more turns, so its log reaches less far back.

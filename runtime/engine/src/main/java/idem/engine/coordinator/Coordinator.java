@@ -613,10 +613,10 @@ public final class Coordinator {
                         && scheduler.isDue(nowNs)
                         && !(waitsForEveryNode(now) && results.awaitsReplays() && scheduler.waitsForAgreement(nowNs)));
         // A move would begin the search for the end again.
-        boolean isEnding =
-                now.epoch().isIdle() || (seemsOver && termination.census().held() == 0);
-        // Each change of owners has the hosts of a run that is recovering agree anew.
+        boolean isEnding = seemsOver && termination.census().held() == 0;
+        // Each change of owners has the hosts of a run that is recovering agree anew, and an idle run may be over.
         boolean isBadTime = awaitsVerdict
+                || now.epoch().isIdle()
                 || results.isWithholding()
                 || (waitsForEveryNode(now) && (results.awaitsReplays() || scheduler.isImminent(nowNs)));
         boolean mayMove =

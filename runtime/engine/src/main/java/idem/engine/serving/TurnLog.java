@@ -54,11 +54,16 @@ public final class TurnLog implements TurnObserver {
 
     @Override
     public void beginTurn(ActiveObject object) {
+        boolean isFirst = !ObjectIds.isChild(object.id) && !taps.containsKey(object.id);
         current = ObjectIds.isChild(object.id) ? null : taps.computeIfAbsent(object.id, _ -> new ChannelTap());
+        beganUs = clock.nowUs();
         if (current != null && object.served == 0 && object.suspended == null) {
             tappedFromBirth.set((int) object.id);
+        } else if (current != null && isFirst) {
+            // Its counts begin again here, and what it sends in its very first turn must be lined up with the other
+            // side's too.
+            log(object, current);
         }
-        beganUs = clock.nowUs();
         sentBefore = current == null ? 0 : current.sent.count();
         population.sends().tap(current);
     }
@@ -66,21 +71,25 @@ public final class TurnLog implements TurnObserver {
     @Override
     public void endTurn(ActiveObject object) {
         if (current != null && (object.suspended == null || current.sent.count() > sentBefore)) {
-            if (stay.turns.size() == MOST_TURNS) {
-                stay.turns.removeFirst();
-            }
-            stay.turns.addLast(new TurnEnd(
-                    (int) object.id,
-                    incarnation,
-                    object.served,
-                    object.suspended == null,
-                    object.history,
-                    current.sent.count(),
-                    current.sent.hash(),
-                    tappedFromBirth.get((int) object.id) && current.isWhole(),
-                    beganUs));
+            log(object, current);
         }
         current = null;
         population.sends().tap(null);
+    }
+
+    private void log(ActiveObject object, ChannelTap tap) {
+        if (stay.turns.size() == MOST_TURNS) {
+            stay.turns.removeFirst();
+        }
+        stay.turns.addLast(new TurnEnd(
+                (int) object.id,
+                incarnation,
+                object.served,
+                object.suspended == null,
+                object.history,
+                tap.sent.count(),
+                tap.sent.hash(),
+                tappedFromBirth.get((int) object.id) && tap.isWhole(),
+                beganUs));
     }
 }

@@ -262,20 +262,22 @@ class LossesInALargeClusterTest {
         assertThat(called).isTrue();
     }
 
-    @Test
-    void norOnceEveryHostIsIdle() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOnceEveryHostIsIdleUnlessADrainIsOverdue(boolean isOverdue) {
         List<NewLayers> layers = Collections.nCopies(NODES, new NewLayers(List.of(), 0));
         state = state.apply(new RunCommand.Commit(state.execution().epoch(), layers, RunCommand.Verdict.MOVING, 0));
         pass(50);
-        nowMs += 3_000;
         int node = state.ownerOf(100);
         members.set(node, new Member(node, node, node, 1, false, true));
+        pass(isOverdue ? 50 : 0);
+        nowMs += 3_000;
         byte[] idle = status(state.execution().epoch(), true, false, 0, WorkAtRisk.NONE);
         members.forEach(member -> coordinator.receive(member.node(), idle));
 
         pass(1_000);
 
-        assertThat(askedToMove).isZero();
+        assertThat(askedToMove > 0).isEqualTo(isOverdue);
         assertThat(called).isTrue();
     }
 
