@@ -213,40 +213,13 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     @Override
     public long age() {
-        return (deeds() << EFFORT_BITS) + effort();
-    }
-
-    /** Hears that its code has polled for long enough to look at the clock. */
-    void looked() {
-        looks = lookedAt == deeds() ? looks + 1 : 1;
-        lookedAt = deeds();
-    }
-
-    private long deeds() {
         return 1 + served + futures + children + (published == null ? 0 : published.size());
     }
-
-    /** Returns the logarithm of its looks since its last deed. */
-    private int effort() {
-        return lookedAt == deeds() ? Long.SIZE - Long.numberOfLeadingZeros(looks) : 0;
-    }
-
-    private static final int EFFORT_BITS = 6;
-
-    /** A replay may look 256 times as often. */
-    private static final int EFFORT_MARGIN = 8;
-
-    private long looks;
-    private long lookedAt;
 
     /** Returns the least age at which it can send again. Call it between turns. */
     long nextAge() {
         boolean needsRequest = protocol != null && suspended == null && !(state instanceof Selective);
-        return spool != null
-                ? 0
-                : needsRequest
-                        ? (deeds() + 1) << EFFORT_BITS
-                        : (deeds() << EFFORT_BITS) + Math.max(0, effort() - EFFORT_MARGIN);
+        return spool != null ? 0 : age() + (needsRequest ? 1 : 0);
     }
 
     /** Returns null unless it is the hub of a smaller plan. */

@@ -177,7 +177,6 @@ public final class Server {
     }
 
     private boolean shouldYield() {
-        services.running().looked();
         long lookedNs = population.tracer().lookedNs();
         outOfTime |= sliceOver.getAsBoolean();
         context.spacePolls(population.tracer().lookedNs() - lookedNs < Cohort.LOOK_INTERVAL_NS);
