@@ -17,9 +17,11 @@ By reasoning, nor is one caught that then waits for ever within that request or 
 **An attempt at it was undone.** `Arrears` failed a replay that still owed words after a hundred reviews. The open case then passed, but a sound run of `WithheldResultsTest` was failed as not deterministic, since its replay was long.
 Any limit has such a run. To count sent requests in the age would catch a replay that goes on sending, but changes the meaning of a batch.
 
-**A second design was worked out, and not built.** Loops poll, so an object could count its polls since its age last changed, at no cost in the loop, and each segment could carry that count's logarithm. A replay that had polled far more at the same age would have differed.
-But the count is not a function of the program. A loop that runs in vectors skips its polls, and each machine decides that by timing. A task may run in its caller's turn or on another node. A class's initializer runs only for the first object on a node that needs it.
-Each of those can make a sound replay poll millions of times more than the first execution did, and would have to be taken out of the count, as would any that we had missed. A miss fails a sound run and disputes its results, which is worse than this bug, for which a machine must be faulty.
+**A second attempt was undone too.** It is commit `5e8ad6747`. Loops poll, and now and then look at the clock. So an object counted its looks since its age had last changed, and the age carried that count's logarithm. A replay that had looked 256 times as often at the same age was failed.
+The open test passed with that. But the count is not a function of the program. A sound object that had first waited for each of 20,000 replies looked about 16 times as often in its replay, which had them all at once.
+By reasoning, a loop that first ran in vectors, which skip polls, and is replayed without them may look thousands of times as often. We did not provoke a false failure, neither with those replies nor with a class's initializer, and did not try vectors.
+We know of no margin that every sound replay keeps to, and one wide enough for vectors would probably not pass the test. A false failure disputes a sound run's results, which is worse than this bug, for which a machine must be faulty.
+An exact count would have to include what vectors skip, be kept in checkpoints, and be taken at every suspension.
 
 Since [taints](../tainted-results.md), such a run still saves the results that no replay has influenced. So the tests restart the neighbour as well, whose result shows whether the gate has opened.
 
