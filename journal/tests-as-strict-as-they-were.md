@@ -14,7 +14,11 @@ A *plant* is a fault that was put into a copy of the product, to see that the te
 | `old-holds-go-by-the-clock` | The loss is fixed. The price is listed as [`deleted-run-comes-back-held`](bugs/hold-released-before-the-upgrade-revives-a-run.md#why-it-stays-open). |
 | `dropped-voter-cannot-stand-in` | It is listed as [`pair-bears-no-loss`](bugs/dropped-voter-cannot-stand-in.md). |
 | `returning-disk-still-halts-the-group` | The rest is listed as [`returning-disk-halts-with-a-wrong-clock`](bugs/second-restore-lets-a-disk-halt-the-cluster.md). |
-| `slow-link-never-seats-a-voter`, `starved-voters-hold-elections`, `run-waits-for-a-lost-checkpoint`, the two on half-done tasks | Each has its page in [bugs](bugs/README.md). |
+| `slow-link-never-seats-a-voter` | The rest is listed as [`slow-or-far-link`](bugs/slow-link-never-seats-a-voter.md). |
+| `starved-voters-hold-elections` | The wait after longer stalls is [fixed](bugs/stalled-voters-wait-out-their-timeouts.md). |
+| `run-waits-for-a-lost-checkpoint` | [Fixed](bugs/run-waits-for-a-lost-checkpoint.md). |
+| `half-done-tasks-overflow-the-restore` | The rest is [fixed](bugs/half-done-tasks-overflow-the-restore.md). |
+| `half-done-tasks-fail-a-run` | It does not show. `HalfDoneTasksTest` had failed in 3 runs of 11 under overload. It passed 12 of 12, six at a time on four cores, on a machine with a load of about 200. At the old rate that happens once in 45 tries. |
 | `moving-lender-loses-a-stall` | It does not show. See `TasksTest` below. |
 
 ## Tests
