@@ -13,7 +13,7 @@ This bug is open.
 | option | why not |
 | --- | --- |
 | Ignore readers. | A dashboard is often the first client after a restore, and the old rule would then [delete a held run](restored-rule-deletes-a-held-run.md). That is the worse bug. |
-| Sign each position. | That is a signature for nearly every answer, on a leader that is the bottleneck. And the reader can [leave a position in the witness](reader-can-alter-the-witness.md#left), which the next operator's command passes on. |
-| Seal positions with a secret of the leader's. | The restored machines lack the secret of just the leader whose position matters. |
+| Sign each position. | One signature took 1.9 ms in a cold JVM and 0.25 ms in a warm one, and the leader would make one for each batch of results that such a client follows. That is bearable, but helps only a cluster with no archive. Otherwise the reader [leaves a position in the witness](reader-can-alter-the-witness.md#left), and the next operator's command passes it on. |
+| Seal positions with one secret that all servers keep. | This is the one left to try, since a seal costs next to nothing and fits a name, in a client's memory and in the witness alike. It needs that secret in the stored format. |
 
 **Test.** `OddRequestsTest.aStateThatAReaderMakesUpSuspendsNoDeletions` is expected to fail.
