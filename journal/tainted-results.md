@@ -31,7 +31,7 @@ Say the gate last opened for the owners of epoch *a*. At that moment the live in
 A coordinator that knows only an earlier opening admits a subset of these results. A new leader knows none, and admits only the taint of the first placement until a publisher tells it more.
 
 ## What else had to change
-- **The counts.** The gate opens when the hosts' counts of saved results add up to the ledger's. With shards that keep saving, the hosts always trail, so it might never open. The counts are now for each shard, and the coordinator raises one itself with each receipt.
+- **The counts.** The gate opens when the hosts' counts of saved results add up to the ledger's. With shards that keep saving, the hosts always trail, so it might never open. The counts are now for each shard, and the coordinator raises one itself as it sees a report saved, [even in part](bugs/gate-stays-shut-behind-a-slow-twin.md).
 - **Offering again.** A shard offered all its withheld results again whenever the ledger had grown, which is now all the time. Results that passed the closed gate don't count for that.
 - **Reports** end where the taint changes. Otherwise an early result would be withheld with a later one, and offered again without end.
 

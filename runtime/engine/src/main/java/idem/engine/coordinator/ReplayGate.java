@@ -113,13 +113,11 @@ final class ReplayGate {
         passed += passingNames.remove(name) ? 1 : 0;
     }
 
-    /** Hears that all of an admitted report is saved. The hosts' own counts would always trail those of shards that keep saving. */
-    void hearAllSaved(Report.Published published, int savedResults) {
+    /** Hears that so many of an admitted report's first results are saved. The hosts' own counts would always trail those of shards that keep saving. */
+    void hearFirstSaved(Report.Published published, long first, int savedResults) {
         Owner owner = published.shard() < owners.size() ? owners.get(published.shard()) : Owner.NOBODY;
         if (!open && owner.incarnation() == published.incarnation()) {
-            count(
-                    published.shard(),
-                    published.savedBefore() + published.results().size());
+            count(published.shard(), published.savedBefore() + first);
             openIfAgreed(owner.node(), savedResults);
         }
     }

@@ -61,8 +61,12 @@ final class SaveReceipts {
             String last = published.results().getLast().name();
             var receipt = new Direction.Saved(published.shard(), published.incarnation(), last, gate.agreedEpoch());
             network.toHost(applied.node, receipt.toPacket());
-            gate.hearAllSaved(published, saved.size());
         }
+        // A confirmed run saves only the first results of a report while its twin is behind.
+        long first = published.results().stream()
+                .takeWhile(result -> !lacking.containsKey(result.name()))
+                .count();
+        gate.hearFirstSaved(published, first, saved.size());
         return lacking.isEmpty();
     }
 }

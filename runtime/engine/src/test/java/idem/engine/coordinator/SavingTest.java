@@ -182,6 +182,38 @@ class SavingTest {
         assertThat(state.results()).hasSize(isReplayedAgain ? 1 : 2);
     }
 
+    /** A confirmed run saves only as much of a report as its twin has claimed. */
+    @Test
+    void aReplaysResultsAreSavedThoughAnotherShardsReportIsSavedOnlyInPart() {
+        state = RunState.submitted(BLOB, List.of(), 2);
+        var first = new RunCommand.Move(0, 0, RunCommand.Cause.PLACEMENT);
+        var second = new RunCommand.Move(1, 0, RunCommand.Cause.PLACEMENT);
+        state = state.apply(new RunCommand.Reassign(1, List.of(first, second)))
+                .apply(new RunCommand.Reassign(2, List.of(second)));
+        coordinator = new Coordinator(
+                new Listening(),
+                UNUSED,
+                command -> apply(
+                        command instanceof RunCommand.Save save
+                                ? new RunCommand.Save(
+                                        save.shard(),
+                                        save.incarnation(),
+                                        save.results().subList(0, 1),
+                                        List.of())
+                                : command),
+                () -> 0);
+        update();
+        publish(
+                0,
+                ExecutionState.FIRST_INCARNATION,
+                List.of(new SavedResult("claimed", BLOB), new SavedResult("ahead", BLOB)));
+        coordinator.receive(0, new Report.Agreed(new ReplayAgreement(3, List.of())).toPacket());
+
+        publish(1, 3);
+
+        assertThat(state.results()).map(SavedResult::name).containsExactly("claimed", "sum");
+    }
+
     @Test
     void resultsOfAShardThatTheRunLacksAreIgnored() {
         publish(7, ExecutionState.FIRST_INCARNATION);
