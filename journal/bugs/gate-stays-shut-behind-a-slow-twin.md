@@ -9,6 +9,6 @@ So while shards that the replay had not influenced went on saving, the sum was n
 
 **Fix.** The gate counts as many of a report's first results as are saved.
 
-**Test.** `SavingTest.aReplaysResultsAreSavedThoughAnotherShardsReportIsSavedOnlyInPart` fails without the fix.
+**Test.** `SavingTest.aReplaysResultsAreSavedThoughAnotherShardsReportIsSavedOnlyInPart` fails without the fix. On the tester's real nodes, results were then withheld for 4.7 s.
 
 **Cost.** None.

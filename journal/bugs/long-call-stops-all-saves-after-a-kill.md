@@ -38,3 +38,5 @@ The third is the open part. `aCallerThatWasReplacedAndHadCaughtUpBeforeTheCallHo
 ## Taints
 The gate now [withholds only the results that a replay has influenced](../tainted-results.md). The open test, `theyAreSavedOnceItsCallerHasSentTheSameAgain`, passes with its assertion unchanged.
 Two tests had asserted the opposite of the same schedule. They, and those of the host's answer, now restart the ticker as well, so its results still show whether the gate has opened.
+
+On four real nodes, we killed one with callers of an object that was in a long stream. Over the next 50 s the release stayed at 231 results, and this build went from 324 to 1,026. `status` still said that some were withheld, which is what is left.
