@@ -167,6 +167,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
 - [header-again-in-another-spelling-is-a-row](header-again-in-another-spelling-is-a-row.md): A second header in another spelling was read as a row.
+- [header-again-with-another-unread-column-is-a-row](header-again-with-another-unread-column-is-a-row.md): After `cat`, a second header was a row if one of its names differed.
 - [healthy-nodes-quit-at-start](healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
 - [hidden-copies-are-read-as-rows](hidden-copies-are-read-as-rows.md): Hidden copies and doubled parts were read as rows.
 - [hold-on-disks-never-upgraded-loses-to-a-tombstone](hold-on-disks-never-upgraded-loses-to-a-tombstone.md): A disk that comes straight from version 0.2.0 drops a held run.
@@ -240,6 +241,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [latest-deletion-needs-a-sound-index](latest-deletion-needs-a-sound-index.md): A recovery undid the latest deletion if every index was damaged.
 - [leader-whose-log-blocks-stays](leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
+- [leads-of-a-tester-of-tables](leads-of-a-tester-of-tables.md): Smaller finds in tables and commands.
 - [lease-from-before-the-first-mark-is-dropped](lease-from-before-the-first-mark-is-dropped.md): A lease from just before a disk's first mark did not count.
 - [lease-opens-a-seat-of-another-history](lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
 - [leftovers-of-killed-commands](leftovers-of-killed-commands.md): Killed commands leave a folder or addresses behind.
@@ -384,6 +386,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [python-client-submits-a-renamed-folders-input](python-client-submits-a-renamed-folders-input.md): The Python client submitted the input of a working folder that had been renamed away.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
 - [python-key-is-refused-after-the-upgrade](python-key-is-refused-after-the-upgrade.md): After the upgrade, Python's retry with a key was refused for a float such as 1.125.
+- [python-loses-its-cluster-after-a-rename](python-loses-its-cluster-after-a-rename.md): Python's client lost a relative cluster's folder once the caller's was renamed.
 - [python-number-gains-an-exponent](python-number-gains-an-exponent.md): The Python client added an exponent to a number.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.

@@ -25,7 +25,8 @@ class Client:
     """
 
     def __init__(self, cluster: StrPath | None = None, *, command: StrPath = "idem") -> None:
-        self._cluster = Path(os.environ.get("IDEM_CLUSTER", "idem-cluster") if cluster is None else cluster).absolute()
+        self._cluster = Path(os.environ.get("IDEM_CLUSTER", "idem-cluster") if cluster is None else cluster)
+        self._home = None if self._cluster.is_absolute() else (Path.cwd(), os.stat(os.curdir))
         self._pool = Pool(os.path.abspath(command) if isinstance(command, os.PathLike) or os.sep in command else command)
 
     def submit(
@@ -88,7 +89,14 @@ class Client:
 
     def _call(self, command: str, /, *operands: object, flags: Sequence[str] = (), **options: object) -> list[dict[str, Any]]:
         named = [f"--{option}={_word(value)}" for option, value in options.items() if value is not None]
-        return self._pool.call([command, "--json", f"--cluster={self._cluster}", *named, *flags, "--", *map(_word, operands)])
+        return self._pool.call([command, "--json", f"--cluster={self._cluster_now()}", *named, *flags, "--", *map(_word, operands)])
+
+    def _cluster_now(self) -> Path:
+        """A relative path is from the folder in which the client was made, whether the caller has left that or it has been renamed."""
+        if self._home is None:
+            return self._cluster
+        path, folder = self._home
+        return (Path.cwd() if os.path.samestat(folder, os.stat(os.curdir)) else path) / self._cluster
 
 
 @dataclass(frozen=True)

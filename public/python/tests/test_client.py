@@ -114,6 +114,16 @@ class ClientTest(unittest.TestCase):
             tonight.rename(self.folder / f"night-{total}")
         self.assertEqual(receipts, [self.submit(total=total).wait().receipt for total in (10, 20)])
 
+    def test_a_relative_cluster_outlasts_a_rename_and_a_change_of_folder(self) -> None:
+        job = self.folder / "job"
+        job.mkdir()
+        (job / "cluster").symlink_to(os.environ["IDEM_CLUSTER"])
+        with chdir(job), idem.Client("cluster", command=COMMAND) as client:
+            with chdir(self.folder):
+                run = client.submit("hello")
+            job.rename(self.folder / "renamed")
+            self.assertTrue(run.wait(out="results").files)
+
     def test_a_call_has_the_callers_present_environment(self) -> None:
         self.client.runs()
         with mock.patch.dict(os.environ, XDG_STATE_HOME=str(self.folder)):

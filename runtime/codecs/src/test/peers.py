@@ -1,4 +1,4 @@
-"""Has pyarrow and DuckDB write the tests' files, or read what the tests wrote. It needs both packages, and pandas.
+"""Has pyarrow and DuckDB write the tests' files, or read what the tests wrote. It needs both packages, pandas and Polars.
 
     python peers.py write    writes files/*.parquet, which PeersFilesTest reads
     python peers.py check    reads ../../target/written, which WrittenBytesTest leaves
@@ -15,6 +15,7 @@ from pathlib import Path
 
 import duckdb
 import pandas
+import polars
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -85,6 +86,8 @@ def write() -> None:
     files = HERE / "files"
     write_nested(files)
     write_counts(files)
+    wide = {"big": polars.Series([65], dtype=polars.Int128), "ubig": polars.Series([65], dtype=polars.UInt128), "loss": [1.5]}
+    polars.DataFrame(wide).write_parquet(files / "polars-int128.parquet")
     table = sample(500)
     delta = dict.fromkeys(["int32", "int64", "date", "timestamp"], "DELTA_BINARY_PACKED")
     delta |= dict.fromkeys(["float32", "float64"], "BYTE_STREAM_SPLIT")

@@ -37,6 +37,9 @@ final class CsvEncoder implements TableWriter.Encoder {
     /** The columns that have shown that, in the rows that a reader samples. */
     private final boolean[] showsPoint;
 
+    /** How many fields of the row that is being written may be their columns' names. */
+    private int likeTheirNames;
+
     CsvEncoder(List<Field> fields, boolean zipped) {
         this.fields = fields;
         header = fields.stream().map(field -> escaped(field.name())).collect(Collectors.joining(",", "", "\n"));
@@ -69,6 +72,7 @@ final class CsvEncoder implements TableWriter.Encoder {
         mustShowPoints = mustShowPoints || hasTextWithDecimalComma(columns, rows);
         for (int row = 0; row < rows; row++, rowsWritten++) {
             int start = text.length();
+            likeTheirNames = 0;
             for (int at = 0; at < fields.size(); at++) {
                 append(text, at, columns.get(at), row);
                 text.append(at + 1 < fields.size() ? ',' : '\n');
@@ -76,7 +80,7 @@ final class CsvEncoder implements TableWriter.Encoder {
             if (text.length() - start == fields.size()) {
                 // Readers pass over a row of bare separators.
                 text.insert(start, "\"\"");
-            } else if (text.length() - start == header.length()
+            } else if ((text.length() - start == header.length() || likeTheirNames > 1)
                     && text.indexOf("\"", start) < 0
                     && repeatedHeader.is(List.of(text.substring(start).strip().split(",", -1)))) {
                 // They refuse a row that has the header's names, unless its last field is in quotes.
@@ -119,6 +123,7 @@ final class CsvEncoder implements TableWriter.Encoder {
         String value = column.text(row, field);
         if (field.kind() == Kind.TEXT) {
             text.append(escaped(value));
+            likeTheirNames += repeatedHeader.mayBeNameOf(at, value) ? 1 : 0;
             return;
         }
         text.append(value);

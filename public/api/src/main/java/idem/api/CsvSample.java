@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,6 +119,10 @@ final class CsvSample {
     boolean has(int column, Cell cell) {
         return (cell.kind == Kind.TEXT || cell.kind == Kind.CODE)
                 && cellsOf(column).map(Cell::form).anyMatch(cell.form()::equals);
+    }
+
+    boolean hasAny(int column, Predicate<String> test) {
+        return cellsOf(column).map(Cell::text).anyMatch(test);
     }
 
     /** {@return whether a column has a value that uses capitals as a cell does} */

@@ -121,8 +121,8 @@ final class CsvTitle {
         if (!isDividedAlike && hasAStranger) {
             return true;
         }
-        return (isLabelled && setApart)
-                || (!looksLikeData && (hasAStranger || setApart || (isLabelled && anyColumn(isFilled.negate()))));
+        boolean isPadded = !isFilled.test(width - 1);
+        return (isLabelled && (setApart || isPadded)) || (!looksLikeData && (hasAStranger || setApart));
     }
 
     /** Judges a row with other columns than the table's, as a note has, and a row of another export too. */
@@ -151,10 +151,11 @@ final class CsvTitle {
                         .anyMatch(kind -> kind.isFigure() && read.stream().anyMatch(at -> below.mayHold(at, kind)));
     }
 
-    /** The keys of settings are such words too. */
+    /** The keys of settings are such words too, and so may the values of another table's first column be. */
     private boolean hasLabel(List<Cell> cells) {
         Cell first = cells.getFirst();
         return !CsvHeader.areOfSettings(header.columns())
+                && !below.hasAny(0, LABEL.asMatchPredicate())
                 && (LABEL.matcher(first.text()).matches() || namesAColumn(first));
     }
 
@@ -203,10 +204,11 @@ final class CsvTitle {
                 .count();
         return head.separator() == row.separator()
                 && row.columns().size() == head.columns().size()
-                && row.names() > 1
-                && head.names() > 1
+                && (head.columns().size() == 1
+                        ? width > 1 && head.separator() == header.separator()
+                        : row.names() > 1 && head.names() > 1)
                 && kindsOf(head).stream().noneMatch(Kind::isFigure)
-                && named >= (head.names() < required.size() ? 2 : 1);
+                && named >= (head.names() > 1 && head.names() < required.size() ? 2 : 1);
     }
 
     private boolean anyColumn(IntPredicate test) {

@@ -1,10 +1,12 @@
 package idem.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,33 @@ final class FilePattern {
             }
         }
         return null;
+    }
+
+    /** As with a single name, a folder that is spelled just as asked hides those that differ from it in capitals. */
+    List<String> withoutOtherSpellingsOfItsFolder(List<String> files) {
+        int star = path.indexOf('*');
+        String folder = star < 0 ? path + "/" : path.substring(0, path.lastIndexOf('/', star) + 1);
+        return files.stream().noneMatch(file -> file.startsWith(folder))
+                ? files
+                : files.stream()
+                        .filter(file ->
+                                file.startsWith(folder) || !file.regionMatches(true, 0, folder, 0, folder.length()))
+                        .toList();
+    }
+
+    /** {@return a file that the name does not match, though it would if two stars stood for any folders, as they do elsewhere} */
+    Optional<String> firstAtAnotherDepth(Stream<String> files) {
+        if (!path.contains("**")) {
+            return Optional.empty();
+        }
+        Pattern anyDepth = Pattern.compile(
+                Pattern.quote(path)
+                        .replace("**/", "\\E(?:.{0,}/)?\\Q")
+                        .replace("**", "\\E.{0,}\\Q")
+                        .replace("*", "\\E[^/]*\\Q"),
+                Pattern.DOTALL);
+        return files.filter(file -> anyDepth.matcher(file).matches() && !matches(file))
+                .findFirst();
     }
 
     /** {@return whether the name picks among what is in a folder, which ends in a slash} The input's top is not counted. */

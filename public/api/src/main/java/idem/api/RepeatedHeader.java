@@ -6,7 +6,10 @@ import idem.api.spi.Spellings;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Knows a CSV file's header when it comes again among the rows, perhaps in another order, as it does where files were joined. */
+/**
+ * Knows a CSV file's header when it comes again among the rows, as it does where files were joined. It then has all the names in any
+ * order, or at least two in their own columns.
+ */
 final class RepeatedHeader {
     private final List<String> names;
 
@@ -15,8 +18,23 @@ final class RepeatedHeader {
 
     private int letters;
 
+    /** Each column's name, or nothing if that has no letter. */
+    private final List<String> inPlace;
+
+    /** Each of those as {@link #endsOf} gives it, or -1. */
+    private final int[] ends;
+
     RepeatedHeader(List<String> columns) {
         names = comparable(columns);
+        inPlace = columns.stream()
+                .map(name -> name.chars().anyMatch(Character::isLetter) ? comparable(name) : "")
+                .toList();
+        ends = IntStream.range(0, columns.size())
+                .map(at -> {
+                    byte[] name = columns.get(at).getBytes(UTF_8);
+                    return inPlace.get(at).isEmpty() ? -1 : endsOf(name, 0, name.length);
+                })
+                .toArray();
         // A single word may well be among its column's values, and so may numbers, as under the header 0,1.
         if (names.stream()
                         .filter(name -> name.chars().anyMatch(Character::isLetter))
@@ -32,14 +50,51 @@ final class RepeatedHeader {
 
     /** {@return whether the current row, which is as wide as the header, has its names} */
     boolean isCurrentOf(CsvScanner rows) {
+        return (mayHaveAllNames(rows) || mayHaveTwoInPlace(rows))
+                && is(IntStream.range(0, rows.fields()).mapToObj(rows::text).toList());
+    }
+
+    private boolean mayHaveAllNames(CsvScanner rows) {
         byte[] bytes = rows.window();
         for (int field = rows.fields() - 1; field >= 0; field--) {
             if ((hints & hint(bytes, rows.start(field), rows.end(field))) == 0) {
                 return false;
             }
         }
-        return hasTheLettersOfTheNames(rows)
-                && is(IntStream.range(0, rows.fields()).mapToObj(rows::text).toList());
+        return hasTheLettersOfTheNames(rows);
+    }
+
+    private boolean mayHaveTwoInPlace(CsvScanner rows) {
+        byte[] bytes = rows.window();
+        int alike = 0;
+        for (int field = 0; field < ends.length; field++) {
+            int start = rows.start(field);
+            int end = rows.end(field);
+            if (start < end && mayBeginWith(field, bytes[start]) && endsOf(bytes, start, end) == ends[field]) {
+                alike++;
+            }
+        }
+        return alike > 1 && isQuotedEvenly(rows);
+    }
+
+    private boolean mayBeginWith(int column, byte first) {
+        return (first | ' ') == ends[column] >> Byte.SIZE || !isLetterOrDigit(first);
+    }
+
+    /** Writers quote all the names or none, so quotes around some fields mark a row as data. */
+    private static boolean isQuotedEvenly(CsvScanner rows) {
+        long quoted = IntStream.range(0, rows.fields()).filter(rows::isQuoted).count();
+        return quoted == 0 || quoted == rows.fields() || rows.hasStrayQuote();
+    }
+
+    /** {@return false for nearly all that is not a column's name} */
+    boolean mayBeNameOf(int column, String value) {
+        char first = value.isEmpty() ? ' ' : value.charAt(0);
+        if (first < 0x80 && !mayBeginWith(column, (byte) first)) {
+            return false;
+        }
+        byte[] bytes = value.getBytes(UTF_8);
+        return endsOf(bytes, 0, bytes.length) == ends[column];
     }
 
     /** It spares most rows that the hints let through from being decoded. */
@@ -67,10 +122,19 @@ final class RepeatedHeader {
     }
 
     boolean is(List<String> row) {
-        return hints != 0 && comparable(row).equals(names);
+        long inTheirColumns = IntStream.range(0, row.size())
+                .filter(at -> !inPlace.get(at).isEmpty() && inPlace.get(at).equals(comparable(row.get(at))))
+                .count();
+        return hints != 0 && (inTheirColumns > 1 || comparable(row).equals(names));
     }
 
     private static long hint(byte[] bytes, int start, int end) {
+        int both = endsOf(bytes, start, end);
+        return 1L << ((both >> Byte.SIZE) + 5 * (both & 0xff));
+    }
+
+    /** {@return a field's first and last letters or digits in ASCII, a byte each, or 0 if it has none} */
+    private static int endsOf(byte[] bytes, int start, int end) {
         int first = start;
         int last = end - 1;
         while (first <= last && !isLetterOrDigit(bytes[first])) {
@@ -79,7 +143,7 @@ final class RepeatedHeader {
         while (first < last && !isLetterOrDigit(bytes[last])) {
             last--;
         }
-        return 1L << (first > last ? 0 : (bytes[first] | ' ') + 5 * (bytes[last] | ' '));
+        return first > last ? 0 : (bytes[first] | ' ') << Byte.SIZE | (bytes[last] | ' ');
     }
 
     private static boolean isLetterOrDigit(byte ascii) {
@@ -87,9 +151,10 @@ final class RepeatedHeader {
     }
 
     private static List<String> comparable(List<String> cells) {
-        return cells.stream()
-                .map(cell -> Spellings.charactersOf(cell.replace("\uFEFF", "").replace("\"", "")))
-                .sorted()
-                .toList();
+        return cells.stream().map(RepeatedHeader::comparable).sorted().toList();
+    }
+
+    private static String comparable(String cell) {
+        return Spellings.charactersOf(cell.replace("\uFEFF", "").replace("\"", ""));
     }
 }

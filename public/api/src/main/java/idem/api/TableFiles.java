@@ -86,8 +86,8 @@ final class TableFiles {
     private final Set<String> series;
 
     private TableFiles(Input input, String name) {
-        List<String> files = input.files();
         pattern = new FilePattern(name);
+        List<String> files = pattern.withoutOtherSpellingsOfItsFolder(input.files());
         parts = files.stream().filter(this::couldBePart).toList();
         found = parts.stream().map(TableFiles::identity).collect(Collectors.toSet());
         series = found.stream().map(TableFiles::seriesOf).collect(Collectors.toSet());
@@ -97,6 +97,13 @@ final class TableFiles {
                     .filter(file -> !pattern.matches(file) && !isMarker(file))
                     .forEach(this::refuseIfLeftOut);
         }
+        pattern.firstAtAnotherDepth(files.stream().filter(file -> !isMarker(file)))
+                .ifPresent(file -> {
+                    throw new InvalidInputException(
+                            file,
+                            "is left out by " + name
+                                    + ", since stars stand for no slash; name the table's folder instead");
+                });
         parts.forEach(this::refuseIfAside);
         refuseCopies();
         refuseOtherForms();

@@ -84,6 +84,8 @@ class CsvTitleTest {
             region loss      ! 1 ! East,/nregion,loss/nWest,1/nNorth,3/nSouth,4/nCentre,20
             region loss      ! 1 ! East,2027-01-02,20/nregion,loss/nSouth,3
             region loss      ! 1 ! east,20/nregion,date,loss
+            region loss      ! 2 ! loss/n20/n7/nregion,loss/nsouth,3
+            metric value     ! 1 ! Count,5,/nmetric,value,unit/nYear,2027,a/nLoss,3,EUR
             """)
     void refusesARowThatCouldBeData(String columns, int line, String text) {
         assertThatThrownBy(() -> open(text, columns))
@@ -135,6 +137,7 @@ class CsvTitleTest {
                 "Claims,,/nDeductible,500,/n,,",
                 "Year,2027,/nAnalyst,Ann,",
                 "CLAIMS,,",
+                "Generated,2027-01-08,/nRows,40,",
                 "#generated,by the desk,",
                 "Claims;2027"
             })
@@ -252,6 +255,8 @@ class CsvTitleTest {
     @ValueSource(
             strings = {
                 "policy,peril/na,flood/npolicy,peril/nb,wind",
+                ",policy,peril/n0,a,flood/nUnnamed: 0,policy,peril/n0,b,wind",
+                "policy,peril,note/na,flood,/nPolicy,Peril,comment/nb,wind,",
                 "policy,Peril Code/na,flood/nperil_code, policy/nwind,b",
                 "policy,peril/na,flood/nPeril,Policy/nwind,b",
                 "policy,peril/na,flood/n_policy,peril_/nb,wind",
@@ -271,6 +276,12 @@ class CsvTitleTest {
     void butReadsARowOfDataThatHasItsWords() {
         assertThat(open("word/nword", "word").texts("word")).containsExactly("word");
         assertThat(open("0,1/n1,0", "0 1").texts("0")).containsExactly("1");
+
+        TableWriter terms = TableWriter.of("t.csv", Column.text("name"), Column.text("type"), Column.text("note"));
+        terms.add("name").add("type").add("a, b").endRow();
+        terms.add("name").add("type").add("c").endRow();
+        assertThat(open(new String(terms.finish(), UTF_8), "name").texts("note"))
+                .containsExactly("a, b", "c");
 
         TableWriter pairs = TableWriter.of("t.csv", Column.text("from"), Column.text("to"));
         pairs.add("to").add("from").endRow();

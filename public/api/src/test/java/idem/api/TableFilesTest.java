@@ -38,8 +38,11 @@ class TableFilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '!', textBlock = """
             ylt-*.csv          ! ylt-1.csv, ylt-2.csv.gz, ylt-3.CSV, YLT-4.csv, Ylt-10.Csv.GZ ! ylt-1.txt, elt-1.csv
-            claims             ! Claims/0.csv, claims/1.csv.gz                ! claims2/0.csv
-            t/year=*/p*.csv    ! t/year=1/p.csv, T/Year=2/P.CSV.gz            ! t/p.csv
+            claims             ! Claims/0.csv, CLAIMS/1.csv.gz                ! claims2/0.csv
+            claims             ! claims/1.csv.gz                              ! Claims/0.csv
+            t/*.csv            ! t/1.csv                                      ! T/0.csv, T/2.csv.tmp
+            t/**/*.csv         ! t/a/0.csv                                    ! u/a/b/0.csv, t/a/b/_SUCCESS
+            t/year=*/p*.csv    ! t/year=1/p.csv, t/Year=2/P.CSV.gz            ! t/p.csv
             t                  ! t/grade=A/0.csv, t/grade=a/0.csv             ! t/_SUCCESS, t/grade=a/.0.csv.crc
             t/grade=a          ! t/grade=a/0.csv                              ! t/grade=A/1.csv
             t/*A               ! t/grade=A/0.csv                              ! t/grade=B/0.csv
@@ -128,6 +131,8 @@ class TableFilesTest {
             t                 ! t/y=1/a.csv.gz   ! t/y=1/a.csv.gz.2                   ! copies of one part
             t                 ! t/a.csv          ! t/a (Jo's conflicted copy 2027-01-08).csv ! copies of one part
             t                 ! t/a.csv          ! t/a.sync-conflict-20270108-101500-ABCDEF7.csv ! copies of one part
+            t/**/*.csv        ! t/a/0.csv        ! t/a/b/1.csv                        ! stars stand for no slash
+            t/**/*.csv        ! t/a/0.csv        ! t/1.csv                            ! stars stand for no slash
             p-*.csv           ! p-1.csv          ! p-2.tmp                            ! did not finish
             p-*.csv           ! p-1.csv          ! p-2.part                           ! did not finish
             p-*.csv           ! p-1.csv          ! p-2                                ! did not finish

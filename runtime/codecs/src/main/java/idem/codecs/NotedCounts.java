@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
@@ -92,6 +93,9 @@ final class NotedCounts {
             types.put(name, "Arrow's duration");
         } else if (isPeriod(field)) {
             types.put(name, "pandas's period");
+        } else if (field.typeType() == Type.Int && ((Int) field.type(new Int())).bitWidth() > Long.SIZE) {
+            // It is stored as bare bytes, which would pass for text.
+            types.put(name, "Polars's integer of 128 bits");
         }
         for (int at = 0; levels < SchemaTree.MOST_LEVELS && at < field.childrenLength(); at++) {
             Field child = field.children(at);

@@ -169,6 +169,14 @@ class PeersFilesTest {
     }
 
     @Test
+    void aWideIntegerOfPolarsIsNoText() throws IOException {
+        Table rows = Table.open(file("polars-int128"));
+        assertThat(rows.numbers("loss")).containsExactly(1.5);
+        assertThatThrownBy(() -> rows.texts("big")).hasMessageContaining("128 bits");
+        assertThatThrownBy(() -> rows.texts("ubig")).hasMessageContaining("128 bits");
+    }
+
+    @Test
     void aFloatIsRoundedOnceFromEachKindOfNumber() {
         var justAbove = new BigDecimal("1.0000000596046448");
         long whole = (1L << 60) + (1L << 36) + 1;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.KeyPairGenerator;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,17 @@ class UsersFilesTest extends OnOneNode {
                         .err())
                 .contains("is no such signature");
         assertThat(own).hasContent(OWN);
+
+        Object[] sign = {"sign", "--manifest", folder.resolve("out.manifest"), "--key", key};
+        Files.write(own, new byte[64]);
+        assertThat(Invocation.of(sign).err()).contains("another key's signature");
+        assertThat(own).hasBinaryContent(new byte[64]);
+
+        Files.setLastModifiedTime(own, FileTime.fromMillis(0));
+        assertThat(Invocation.of(sign).exitCode())
+                .as("over an earlier manifest's")
+                .isZero();
+        assertThat(Invocation.of(sign).exitCode()).as("over its own").isZero();
     }
 
     @Test

@@ -1,6 +1,8 @@
 package idem.cli.command;
 
+import idem.s3.BucketException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
 
 /** A step that can only fail because of what the user gave it: a path, a port, an address or credentials. */
@@ -15,7 +17,10 @@ public interface Setup<T> {
             throw CommandException.badUsage("can't use " + e.getFile() + " (" + FileTrouble.reason(e)
                     + "); check the path and its permissions");
         } catch (IOException | IllegalArgumentException e) {
-            throw CommandException.badUsage(String.valueOf(e.getMessage()));
+            // A server that is busy or down is no mistake of the user's, and a scheduler should try again.
+            throw e instanceof InterruptedIOException || (e instanceof BucketException failure && failure.mayPass())
+                    ? CommandException.runFailed(String.valueOf(e.getMessage()))
+                    : CommandException.badUsage(String.valueOf(e.getMessage()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw CommandException.runFailed("interrupted");

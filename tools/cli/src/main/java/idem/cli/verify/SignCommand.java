@@ -9,6 +9,7 @@ import idem.cli.manifest.LoadedManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,11 +32,21 @@ public final class SignCommand extends Subcommand {
             if (Files.exists(file.signature()) && Files.size(file.signature()) != signature.length) {
                 throw CommandException.badUsage(file.signature() + " exists and is no such signature; move it away");
             }
+            if (isOfAnotherKey(file.signature(), signature)) {
+                throw CommandException.badUsage(file.signature() + " is another key's signature; move it away");
+            }
             DraftFile.replace(file.signature(), signature);
         } catch (IOException e) {
             throw CommandException.badUsage("can't write " + file.signature() + " (" + FileTrouble.reason(e) + ")");
         }
         stdout().println("wrote " + file.signature());
         return ExitCode.DONE;
+    }
+
+    /** A signature does not name its key, but one key always gives the same. One that is older than the manifest is of an earlier manifest. */
+    private boolean isOfAnotherKey(Path present, byte[] own) throws IOException {
+        return Files.exists(present)
+                && !Arrays.equals(Files.readAllBytes(present), own)
+                && Files.getLastModifiedTime(present).compareTo(Files.getLastModifiedTime(manifest)) >= 0;
     }
 }
