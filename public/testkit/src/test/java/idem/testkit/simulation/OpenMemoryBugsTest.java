@@ -4,10 +4,14 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.data.Deferred;
+import idem.api.data.Pipeline;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
+import idem.engine.shard.Tuning;
 import idem.examples.transpose.Transpose;
+import idem.testkit.simulation.LargeCollectionsTest.Wide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -115,6 +119,28 @@ class OpenMemoryBugsTest {
         assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
     }
 
+    /** The right side of its join has one key, and takes 16 MB. */
+    public static final class HotRightSide extends LargeCollectionsTest.WithMemory {
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            return data.range(0, 1)
+                    .join(
+                            data.range(0, 2000).map(id -> new Wide(id, new long[1000])),
+                            key -> key,
+                            _ -> 0L,
+                            (_, right) -> right.id())
+                    .count();
+        }
+    }
+
+    @Test
+    @OpenBug(name = "collections-on-small-heaps", symptom = FULLEST)
+    void aJoinKeepsToItsMemoryWhicheverSideHasAHotKey() {
+        var script = onSmallNode(Workload.sized(HotRightSide.class, "memory=" + MIB));
+
+        assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(12 * MIB);
+    }
+
     /** Each of the other nodes logs up to its backlog's limit of 2 MiB. */
     @Test
     void aReplayIsHeldToItsCredit() {
@@ -122,14 +148,23 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @OpenBug(name = "waiting-replay-ignores-credit", symptom = "the peak during the replay")
     void soIsOneWhoseReceiverFirstComputesForLong() {
         assertReplayIsHeld(30_000_000);
     }
 
+    /** The sink has nothing to run meanwhile, so it may be sent as much as its credit could have been. */
+    @Test
+    void soIsOneWhoseReceiverFirstWaitsForALongTask() {
+        assertReplayIsHeld(Script.TUNING.queueBytes(), "steps=12000000", "task=1");
+    }
+
     private static void assertReplayIsHeld(int steps) {
+        assertReplayIsHeld(0, "steps=" + steps);
+    }
+
+    private static void assertReplayIsHeld(long creditBytes, String... settings) {
         var script = new Script(
-                        Workload.sized(Floods.Converging.class, "steps=" + steps),
+                        Workload.sized(Floods.Converging.class, settings),
                         new Conditions(
                                 17, 17, new HostSettings(1, 2 * MIB, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
                 .withoutCheckpoints();
@@ -142,7 +177,9 @@ class OpenMemoryBugsTest {
         script.restart(script.machineOf("sink"));
         script.cluster.lost = _ -> false;
 
-        assertThat(peakBytes(script, 100 * MS)).as("the peak during the replay").isLessThan(2 * beforeBytes);
+        assertThat(peakBytes(script, 100 * MS))
+                .as("the peak during the replay")
+                .isLessThan(2 * beforeBytes + creditBytes);
     }
 
     @Test
@@ -161,6 +198,17 @@ class OpenMemoryBugsTest {
                 new Conditions(1, 2, settings, MS / 10, MS, MS, 100 * MS, SECOND, 0, 0));
 
         assertThat(peakBytes(script, 50 * MS)).as(FULLEST).isLessThan(8 * MIB);
+    }
+
+    /** The first task outlasts a few stints, as any does on a cold node. */
+    @Test
+    void norWhileItWaitsForTheFirstOfThem() {
+        var settings = new HostSettings(1, 2 * MIB, new Tuning(MS, 8, MIB, false));
+        var script = new Script(
+                Workload.sized(Harvests.class, "tasks=200", "words=16384", "first=1000", "steps=100"),
+                new Conditions(1, 2, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+
+        assertThat(peakBytes(script, 20 * MS)).as(FULLEST).isLessThan(8 * MIB);
     }
 
     @Test

@@ -96,7 +96,7 @@ public final class LocalVoters implements AutoCloseable {
         hardStateCache = new HardStateCache(disk, watermark);
         unused = new UnusedReplicas(disk);
         surveyor = new Surveyor(address, calls, loop);
-        noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop);
+        noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop::nanoTime);
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
         succession = new Succession(calls, loop, disk.io());
         pairLink = new PairLink(address, firstVoters, calls, loop);
@@ -166,9 +166,9 @@ public final class LocalVoters implements AutoCloseable {
         return gone;
     }
 
-    /** Says why the group has no leader, if this node's surveys have shown that. */
+    /** Says that the group has a leader, or why it has none, if this node's surveys have shown that. */
     public Reply stalemate() {
-        return noLeaderReporter.explanation();
+        return loaded().anyMatch(Replica::hasLeader) ? Reply.NotYet.LED : noLeaderReporter.explanation();
     }
 
     /** Returns the most that the timeouts of this node's replicas allow for a delay, or for a starved machine. */
@@ -302,14 +302,14 @@ public final class LocalVoters implements AutoCloseable {
                 fellows().stream().filter(calls.heardLately()::contains).toList()));
     }
 
-    public CompletableFuture<Reply> take(VoterId offered) {
-        return open(offered, List.of());
+    public CompletableFuture<Reply> take(Request.TakeReplica offer) {
+        return open(offer.replica(), List.of(), offer.snapshotBytes());
     }
 
     /** Begins a group of one. Only one node is ever asked to in a generation, but it may be asked again. */
     public CompletableFuture<Reply> foundAlone() {
         VoterId only = VoterId.firstOfGeneration(address);
-        return everLed ? CompletableFuture.completedFuture(new Reply.Done()) : open(only, List.of(only));
+        return everLed ? CompletableFuture.completedFuture(new Reply.Done()) : open(only, List.of(only), 0);
     }
 
     @Override
@@ -319,8 +319,11 @@ public final class LocalVoters implements AutoCloseable {
         held.values().forEach(LocalVoter::close);
     }
 
-    private CompletableFuture<Reply> open(VoterId fresh, List<VoterId> first) {
+    private CompletableFuture<Reply> open(VoterId fresh, List<VoterId> first, long neededBytes) {
         return later(() -> {
+            if (!held.containsKey(fresh.id())) {
+                disk.requireRoom(neededBytes);
+            }
             LocalVoter local = heldReplica(fresh.id());
             if (held.putIfAbsent(fresh.id(), local) == null) {
                 try {

@@ -91,7 +91,11 @@ final class SurveyReplies {
                 .map(reports::get)
                 .filter(held -> held != null && held.report().current())
                 .count();
-        return current > replicas.size() / 2 || reports.values().stream().anyMatch(NodeReport.Held::elected);
+        return current > replicas.size() / 2 || showsLeader();
+    }
+
+    boolean showsLeader() {
+        return reports.values().stream().anyMatch(NodeReport.Held::elected);
     }
 
     /** Lists the replicas that count, which are those named by the most advanced log so far. */
@@ -172,6 +176,25 @@ final class SurveyReplies {
             });
         }
         return behind;
+    }
+
+    /**
+     * Picks the one replica that is to stand at once, if every voter has answered, and they show that the latest term's leader has stepped down
+     * and that nobody has stood since.
+     */
+    Optional<VoterId> successorOfAResignedLeader() {
+        VoterReport best = mostAdvanced();
+        boolean isVacant = silent().isEmpty()
+                && isOpen()
+                && !showsLeader()
+                && !best.configuration().isChanging()
+                && reports.values().stream()
+                        .allMatch(held -> held.report().term() <= best.log().term());
+        return best.configuration().replicas().stream()
+                .filter(replica -> isVacant && showsHistory() && isMostAdvanced(replica))
+                .filter(replica ->
+                        Objects.requireNonNull(reports.get(replica)).report().current())
+                .findFirst();
     }
 
     boolean isMostAdvanced(VoterId replica) {

@@ -194,7 +194,7 @@ public final class Leadership implements BlobCatalogue {
                         () -> queue.review(term.ledger(), replicas.addresses()),
                         Map::of),
                 membership::publish);
-        this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
+        this.coordinators = new Coordinators(term, replicationCheck, layers, queue, ports, coordinating);
         health.preside(new Court(term, coordinators, readiness));
         var indexes = new VoterIndexes(replicas, calls);
         var buildCalls = new BuildCalls(term, calls, replicas);
@@ -410,6 +410,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.AddTombstones found -> recovery.add(found.tombstones());
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.ListRevoked _ -> access.listRevoked();
+            case Request.SignHolds asked -> access.signHolds(asked);
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining(), drain.id());
             case Request.Drained drained -> nodes.drained(drained.node());

@@ -16,6 +16,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Signed;
 import idem.engine.run.Phase;
 import java.io.IOException;
 import java.time.Duration;
@@ -260,7 +261,7 @@ final class LeaderClient {
         AwakeDeadline endOfRecovery = null;
         while (true) {
             try {
-                return outside == null ? ask.get() : outside.vouchFor(ask);
+                return outside == null ? ask.get() : outside.vouchFor(ask, this::signHolds);
             } catch (StaleClusterException stale) {
                 if (endOfRecovery == null || !stale.isFence()) {
                     // The leader then suspends deletions, since the later state may have had a hold.
@@ -281,6 +282,10 @@ final class LeaderClient {
                 pause(Timeouts.SLOW_ANSWER);
             }
         }
+    }
+
+    Signed signHolds(Request.SignHolds request) {
+        return ask(request, Reply.SignedHolds.class).holds();
     }
 
     private Reply awaitAnswer(Request request, Class<? extends Reply> expected) {
@@ -453,6 +458,11 @@ final class LeaderClient {
                 return "no leader answered in " + patience.toSeconds() + " s: " + why;
             }
         }
+        if (probes.values().stream()
+                .anyMatch(probe -> Reply.NotYet.LED.equals(
+                        probe.exceptionally(_ -> SILENCE).join()))) {
+            return stillNot(Reply.NotYet.LED);
+        }
         List<Address> up = probes.keySet().stream()
                 .filter(node -> !Objects.requireNonNull(probes.get(node)).isCompletedExceptionally())
                 .toList();
@@ -471,8 +481,9 @@ final class LeaderClient {
                                 : trouble(probe.getKey(), failure))
                         .join())
                 .collect(Collectors.joining(", "));
+        // A voter that knows what the group is waiting for also knows whether a recovery could help.
         String found = "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited;
-        return awaited.contains("`idem cluster recover")
+        return !awaited.isEmpty()
                 ? found
                 : found
                         + "; most voters must be up and in touch, or all of them at a cluster's first start;"

@@ -260,7 +260,7 @@ public final class ClusterMember implements AutoCloseable {
             case Request.TakeReplica _, Request.FoundGroup _
             when who.worker() ->
                 CompletableFuture.failedFuture(new IOException(who.address() + " is a worker, and never votes"));
-            case Request.TakeReplica take -> replicas().take(take.replica());
+            case Request.TakeReplica take -> replicas().take(take);
             case Request.FoundGroup found ->
                 found.generation().equals(transport.generation())
                         ? replicas().foundAlone()
@@ -345,6 +345,9 @@ public final class ClusterMember implements AutoCloseable {
             if (store == null) {
                 store = new BlobStore(
                         machine.openVolume(), machine.index(), self.disk(), transport, membership.directory(), storing);
+                if (who.worker()) {
+                    store.markAsWorkers();
+                }
             }
             disk = self.disk();
             Hosts old = hosts;
