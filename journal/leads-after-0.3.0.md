@@ -21,8 +21,6 @@ The others of this kind have been fixed, and have their pages. These are neither
 | Full disks | A voter can't take a snapshot that is larger than its free room, and is offered one again and again. |
 | The queue | A short run waited 100 s behind one that waited for a restarting node. |
 | A large cluster | With only voters in service, `status` does not say that it waits to shrink. With all the others drained, a run seemed to use those. |
-| `archive` | It lists every kept run's results each time, which was not timed beyond 400 runs. |
-| Clients | An interrupted wait may hang on a silent `--out` in S3. |
 
 ## From the runs on 499 machines
 

@@ -178,6 +178,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [hold-released-before-the-upgrade-revives-a-run](hold-released-before-the-upgrade-revives-a-run.md): A run that version 0.2.0 held, released and deleted comes back held.
 - [huge-string-breaks-a-paged-checkpoint](huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
 - [hung-blob-syncs-go-unseen](hung-blob-syncs-go-unseen.md): A node whose syncs of blobs hung was shown as sound.
+- [idle-archive-asks-for-all-runs-once-per-run](idle-archive-asks-for-all-runs-once-per-run.md): An `idem archive` with nothing to add asked for all runs, once for each run.
 - [index-bit-brings-a-deleted-run-back](index-bit-brings-a-deleted-run-back.md): One wrong bit in an index brought a deleted run back.
 - [index-cut-between-records-looks-whole](index-cut-between-records-looks-whole.md): An index that was cut between two records looked whole.
 - [input-from-fails-with-many-results](input-from-fails-with-many-results.md): A wiring that opened very many files timed out.

@@ -329,6 +329,11 @@ public final class ClusterClient implements AutoCloseable {
         return watcher.listing(run);
     }
 
+    /** Does the same at less cost, for a run that this client has been told is over. */
+    public Reply.Watched listingAfter(RunStatus end) {
+        return watcher.listingAfter(end);
+    }
+
     /** Fetches a result that fits in the heap. */
     public byte[] fetch(SavedResult result) {
 

@@ -229,7 +229,7 @@ final class LeaderClient {
     }
 
     /** The leader itself compares its ledger with the client's memory, so no restore can come between that and the request. */
-    private Reply rememberedAnswer(Request.ForLeader request, Class<? extends Reply> expected) {
+    Reply rememberedAnswer(Request.ForLeader request, Class<? extends Reply> expected) {
         ClientMemory own = memory;
         if (own == null) {
             return awaitAnswer(request, expected);

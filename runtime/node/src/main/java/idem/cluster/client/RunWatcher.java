@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -80,17 +81,38 @@ final class RunWatcher {
         return listing;
     }
 
+    /** A witness that has vouched for a run's end need not be asked again, which takes a list of all runs, unless the run has changed. */
+    Reply.Watched listingAfter(RunStatus end) {
+        Reply.Watched listing = allPages(known ->
+                checked(end.id(), line.rememberedAnswer(new Request.Watch(end.id(), known, 0), Reply.Watched.class)));
+        RunStatus now = listing.status();
+        boolean isAsVouched = now.identity().equals(end.identity())
+                && now.phase() != Phase.RUNNING
+                && now.phase() == end.phase()
+                && now.results() == end.results()
+                && now.error().equals(end.error());
+        if (!isAsVouched) {
+            return listing(end.id());
+        }
+        refuseDoubtsAbout(now);
+        return listing;
+    }
+
     void refuseDoubtsAboutNumber(long run) {
         refuseIf(cluster -> cluster.doubtAboutNumber(run));
     }
 
     private Reply.Watched allPages(long run) {
+        return allPages(known -> page(run, known, Duration.ZERO));
+    }
+
+    private static Reply.Watched allPages(IntFunction<Reply.Watched> pageAfter) {
         Map<String, SavedResult> results = new LinkedHashMap<>();
         List<Integer> agesMs = new ArrayList<>();
         String identity = null;
         while (true) {
             int known = results.size();
-            Reply.Watched page = page(run, known, Duration.ZERO);
+            Reply.Watched page = pageAfter.apply(known);
             page.results().forEach(result -> results.put(result.name(), result));
             agesMs.addAll(page.agesMs());
             boolean wentBack = results.size() != known + page.results().size()
@@ -107,7 +129,10 @@ final class RunWatcher {
     }
 
     private Reply.Watched page(long run, int knownResults, Duration wait) {
-        Reply reply = line.answerTo(new Request.Watch(run, knownResults, wait.toMillis()), Reply.Watched.class);
+        return checked(run, line.answerTo(new Request.Watch(run, knownResults, wait.toMillis()), Reply.Watched.class));
+    }
+
+    private Reply.Watched checked(long run, Reply reply) {
         if (reply instanceof Reply.Refused refused) {
             if (refused.equals(Reply.Refused.noSuchRun(run))) {
                 refuseDoubtsAboutNumber(run);

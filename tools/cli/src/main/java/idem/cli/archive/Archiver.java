@@ -59,7 +59,7 @@ public record Archiver(
         if (kept.isPresent()) {
             return new Archived(stopped, false, hasInput(stopped, kept.get(), err));
         }
-        Reply.Watched listing = unlessDeleted(client, stopped, () -> client.listing(stopped.id()))
+        Reply.Watched listing = unlessDeleted(client, stopped, () -> client.listingAfter(stopped))
                 .orElseThrow(() -> CommandException.runFailed("it has been deleted meanwhile"));
         RunStatus run = listing.status();
         if (!run.identity().equals(stopped.identity()) || run.phase() == Phase.RUNNING) {
@@ -151,7 +151,9 @@ public record Archiver(
         return archive.manifestIfWhole(known.get())
                 .filter(manifest -> manifest.account() != null || run.outcome() == null)
                 .filter(manifest -> namesItsInput(manifest, client, run))
-                .filter(manifest -> unlessDeleted(client, run, () -> client.results(run.id())).stream()
+                .filter(manifest -> unlessDeleted(
+                                client, run, () -> client.listingAfter(run).results())
+                        .stream()
                         .flatMap(List::stream)
                         .allMatch(result ->
                                 result.sha256().equals(manifest.results().get(result.name()))));
