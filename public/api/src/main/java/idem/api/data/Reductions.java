@@ -9,14 +9,14 @@ import java.util.List;
 /**
  * Calls a task's reducer, which may change its first argument. So a total begins as a copy of an element, and whatever the reducer takes
  * into it from another is copied. Such a copy counts as shared if its original is, for as long as it is unchanged. Only a large part that
- * is watched anyway, such as a table that each element refers to, is given to the reducer itself.
+ * is watched, such as a table that each element refers to, is given to the reducer itself.
  */
 final class Reductions {
     /** Copies that no total holds any more are let go once the new ones weigh this much. */
     private static final long KEPT_BYTES = 8 << 20;
 
-    /** A reducer that has taken a watched part in so many calls in a row only passes it on, and is then spared the copy. */
-    private static final int MOST_TAKEN_IN_A_ROW = 16;
+    /** A reducer that has so often put a watched part in place of a large one only passes them on, and is then spared the copy. */
+    private static final int MOST_COPIED_REPLACEMENTS = 16;
 
     private final Fn.Binary<Object, Object, Object> reducer;
     private final Watch watch;
@@ -28,7 +28,7 @@ final class Reductions {
     private final List<Object> changed = new ArrayList<>();
 
     private long newBytes;
-    private int takenInARow;
+    private int replacements;
 
     /** Whether the reducer has been seen to take a small part into a large total. */
     private boolean copiesElements;
@@ -42,7 +42,7 @@ final class Reductions {
 
     Object first(Object element) {
         settleIfDue();
-        return copyOf(element, List.of());
+        return totalFrom(element);
     }
 
     Object next(Object total, Object element) {
@@ -52,17 +52,25 @@ final class Reductions {
         settleIfDue();
         List<Object> spared = watch.largeIn(element);
         if (!spared.isEmpty()) {
-            return withoutWatched(nextWithACopy(total, element, spared));
+            boolean wasLarge = Parts.isAnyLarge(total);
+            return withoutWatched(nextWithACopy(total, element, spared), wasLarge);
         } else if (copiesElements || !Parts.areFew(total)) {
             // Searching or copying a large total after each element would take quadratic time.
-            return Parts.canAnyChange(element) ? nextWithACopy(total, element, spared) : reducer.apply(total, element);
+            if (Parts.canAnyChange(element)) {
+                return nextWithACopy(total, element, spared);
+            } else if (Parts.isAnyLarge(element)) {
+                // It needs no copy. But if others hold its parts too, they had better not be searched for each.
+                Copies.pair(element, element, pairs);
+                newBytes += Columns.weight(element);
+            }
+            return reducer.apply(total, element);
         }
         Object next = reducer.apply(total, element);
         if (!Parts.overlap(next, element)) {
             return next;
         }
         copiesElements = Columns.weight(next) > 2 * Columns.weight(element);
-        return copyOf(next, List.of());
+        return totalFrom(next);
     }
 
     /** Hears of a key, which is kept itself. */
@@ -86,15 +94,22 @@ final class Reductions {
         return next;
     }
 
-    private Object withoutWatched(Object total) {
-        if (takenInARow >= MOST_TAKEN_IN_A_ROW) {
-            return total;
-        } else if (watch.largeIn(total).isEmpty()) {
-            takenInARow = 0;
+    private Object withoutWatched(Object total, boolean wasLarge) {
+        if ((wasLarge && replacements >= MOST_COPIED_REPLACEMENTS)
+                || watch.largeIn(total).isEmpty()) {
             return total;
         }
-        takenInARow++;
-        return copyOf(total, List.of());
+        replacements += wasLarge ? 1 : 0;
+        return totalFrom(total);
+    }
+
+    private Object totalFrom(Object value) {
+        int first = pairs.size();
+        Object total = copyOf(value, List.of());
+        if (pairs.size() - first > 2) {
+            watch.addShared(Copies.partedFromViews(pairs, first));
+        }
+        return total;
     }
 
     private Object copyOf(Object value, List<Object> spared) {
@@ -103,9 +118,7 @@ final class Reductions {
         if (spared.isEmpty()) {
             newBytes += pairs.size() == first ? 0 : Columns.weight(copy);
         } else {
-            for (int at = first; at < pairs.size(); at += 2) {
-                newBytes += Columns.weight(pairs.get(at));
-            }
+            newBytes += Copies.weight(pairs, first);
         }
         return copy;
     }

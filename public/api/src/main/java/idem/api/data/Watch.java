@@ -118,17 +118,18 @@ final class Watch {
         return parts.isEmpty();
     }
 
-    /** Returns the large ones among a value's outermost parts that are watched. */
+    /** Returns a value's large parts that are watched. */
     List<Object> largeIn(Object value) {
         return parts.isEmpty() ? List.of() : Copies.largeAndWatched(value, parts);
     }
 
-    /** Does what {@link Copies#settle} does, and fails if a copy of something shared has been changed. */
+    /** Does what {@link Copies#settle} does, fails if a copy of something shared has been changed, and watches the large parts that have proved common. */
     void settle(List<Object> pairs, List<Object> shared, List<Object> changed, List<?> totals) {
-        Copies.settle(pairs, shared, changed, totals, parts);
+        List<Object> common = Copies.settle(pairs, shared, changed, totals, parts);
         if (!changed.isEmpty()) {
             throw new IllegalStateException(complaintAbout(new Watched(changed.getFirst(), 0, Holder.ELEMENTS)));
         }
+        addShared(common);
     }
 
     Object findShared(List<Object> columns) {

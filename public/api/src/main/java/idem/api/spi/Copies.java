@@ -1,7 +1,9 @@
 package idem.api.spi;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,27 +33,35 @@ public final class Copies {
         }
     }
 
+    private static final int SHORT_ROW_BYTES = 256;
+
     private Copies() {}
 
-    /** {@return the large ones among a value's outermost parts that lie in what is {@code watched}} That list may only grow. */
-    @SuppressWarnings("ReferenceEquality")
+    /** {@return a value's large parts that lie in what is {@code watched}, but for those in a map, a set or a long list} That list may only grow. */
     public static List<Object> largeAndWatched(@Nullable Object value, List<?> watched) {
         List<Object> found = new ArrayList<>();
         Parts.visit(value, part -> {
             if (Parts.isLarge(part)) {
-                Activity activity = Activity.current();
-                Index index = activity.watchedParts;
-                if (index == null || index.watched != watched) {
-                    index = new Index(watched);
-                    activity.watchedParts = index;
-                }
-                if (index.has(part)) {
+                if (indexOf(watched).has(part)) {
                     found.add(part);
+                    return false;
                 }
+                return Parts.isAShortRow(part);
             }
             return false;
         });
         return found;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static Index indexOf(List<?> watched) {
+        Activity activity = Activity.current();
+        Index index = activity.watchedParts;
+        if (index == null || index.watched != watched) {
+            index = new Index(watched);
+            activity.watchedParts = index;
+        }
+        return index;
     }
 
     /** Lets go of what {@link #largeAndWatched} has noted. */
@@ -59,7 +69,7 @@ public final class Copies {
         Activity.current().watchedParts = null;
     }
 
-    /** {@return a copy of a value that shares only some {@code spared} outermost parts with it} It adds to the {@code pairs}. */
+    /** {@return a copy of a value that shares only some {@code spared} parts with it} It adds to the {@code pairs}. */
     @SuppressWarnings("NullAway") // An element may be null, whatever its type.
     public static Object of(Object value, List<Object> spared, List<Object> pairs) {
         if (spared.isEmpty()) {
@@ -76,11 +86,27 @@ public final class Copies {
                 components[at] = of(components[at], spared, pairs);
             }
             return Columns.withComponents(record, components);
+        } else if (Parts.isAShortRow(value) && Parts.isLarge(value)) {
+            return ofRow(value, spared, pairs);
         }
         return of(value, List.of(), pairs);
     }
 
-    /** Adds a pair for each part of a value that can change. */
+    /** A copy of any list is an {@code ArrayList}. */
+    private static Object ofRow(Object row, List<Object> spared, List<Object> pairs) {
+        Object[] members = row instanceof Object[] array ? array.clone() : ((List<?>) row).toArray();
+        for (int at = 0; at < members.length; at++) {
+            members[at] = of(members[at], spared, pairs);
+        }
+        Object copy = row instanceof Object[] ? members : new ArrayList<>(Arrays.asList(members));
+        if (Parts.canChange(row)) {
+            pairs.add(row);
+            pairs.add(copy);
+        }
+        return copy;
+    }
+
+    /** Adds a pair for each part of a value that is large, or whose members can change. */
     public static void pair(@Nullable Object value, @Nullable Object copy, List<Object> pairs) {
         if (Parts.haveNone(value)) {
             return;
@@ -90,12 +116,41 @@ public final class Copies {
         int[] next = {0};
         Parts.visit(copy, its -> {
             Object part = parts.get(next[0]++);
-            if (Parts.canChange(part)) {
+            if (Parts.canChange(Parts.rootOf(part)) || Parts.isLarge(part)) {
                 pairs.add(part);
                 pairs.add(its);
             }
             return true;
         });
+    }
+
+    /** {@return the copies of collections that a view among the pairs from an index on shows} The copy of that view won't follow them. */
+    @SuppressWarnings("ReferenceEquality")
+    public static List<Object> partedFromViews(List<Object> pairs, int from) {
+        var copiesByRoot = new IdentityHashMap<Object, List<Object>>(0);
+        for (int at = from; at < pairs.size(); at += 2) {
+            if (Parts.rootOf(pairs.get(at)) != pairs.get(at)) {
+                copiesByRoot.put(Parts.rootOf(pairs.get(at)), new ArrayList<>());
+            }
+        }
+        List<Object> parted = new ArrayList<>();
+        for (int at = from; !copiesByRoot.isEmpty() && at < pairs.size(); at += 2) {
+            List<Object> copies = copiesByRoot.get(Parts.rootOf(pairs.get(at)));
+            if (copies != null) {
+                copies.add(pairs.get(at + 1));
+                parted.addAll(copies.size() == 2 ? copies : copies.size() > 2 ? List.of(copies.getLast()) : List.of());
+            }
+        }
+        return parted;
+    }
+
+    /** {@return about how many bytes the copies take, among the pairs from an index on} The members of a short row have their own pairs. */
+    public static long weight(List<Object> pairs, int from) {
+        long bytes = 0;
+        for (int at = from; at < pairs.size(); at += 2) {
+            bytes += Parts.isAShortRow(pairs.get(at)) ? SHORT_ROW_BYTES : Columns.weight(pairs.get(at));
+        }
+        return bytes;
     }
 
     /** Adds to {@code changed} the parts that differ from their copies, among the pairs from an index on. */
@@ -112,9 +167,10 @@ public final class Copies {
      *
      * @param shared the originals that were copied twice or lie in what is {@code watched}. It is brought up to date.
      * @param changed originals of which a copy has been changed. Only the shared ones are left.
+     * @return the large originals that several elements have held, that nothing has changed, and that are not yet watched
      */
     @SuppressWarnings("ReferenceEquality")
-    public static void settle(
+    public static List<Object> settle(
             List<Object> pairs, List<Object> shared, List<Object> changed, List<?> totals, List<?> watched) {
         var isShared = new IdentityHashMap<Object, Boolean>(pairs.size() / 2);
         shared.forEach(original -> isShared.put(Parts.rootOf(original), true));
@@ -129,6 +185,7 @@ public final class Copies {
             pairs.set(at, original);
             originals.put(pairs.get(at + 1), original);
         }
+        List<Object> common = commonAndLarge(pairs, isShared, watched);
         Aliases.noteHeld(isShared, watched);
         changed.removeIf(original -> !isShared.getOrDefault(Parts.rootOf(original), false));
         Set<Object> live = Parts.newSet();
@@ -147,6 +204,28 @@ public final class Copies {
             }
         }
         pairs.subList(kept, pairs.size()).clear();
+        return common;
+    }
+
+    private static List<Object> commonAndLarge(
+            List<Object> pairs, IdentityHashMap<Object, Boolean> isShared, List<?> watched) {
+        List<Object> common = new ArrayList<>();
+        Set<Object> seen = Parts.newSet();
+        Set<Object> changed = Parts.newSet();
+        for (int at = 0; at < pairs.size(); at += 2) {
+            Object original = pairs.get(at);
+            if (isShared.getOrDefault(Parts.rootOf(original), false)
+                    && Parts.isLarge(original)
+                    && !indexOf(watched).has(original)) {
+                if (differ(original, pairs.get(at + 1))) {
+                    changed.add(original);
+                } else if (seen.add(original)) {
+                    common.add(original);
+                }
+            }
+        }
+        common.removeIf(changed::contains);
+        return common;
     }
 
     /** {@return the copies of some originals, or of all if those are null} */
@@ -163,6 +242,34 @@ public final class Copies {
 
     @SuppressWarnings("ReferenceEquality")
     private static boolean differ(Object part, Object copy) {
-        return part != copy && Fingerprints.of(part) != Fingerprints.of(copy);
+        if (part == copy) {
+            return false;
+        } else if (!Parts.isAShortRow(part) || !Parts.isAShortRow(copy) || !Parts.isLarge(part)) {
+            return Fingerprints.of(part) != Fingerprints.of(copy);
+        }
+        return membersDiffer(part, copy);
+    }
+
+    /** Goes into no member that the two have in common. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean membersDiffer(@Nullable Object one, @Nullable Object other) {
+        if (one == other) {
+            return false;
+        } else if (one == null || other == null || !isTakenApart(one) || !isTakenApart(other)) {
+            return Fingerprints.of(one) != Fingerprints.of(other);
+        }
+        Iterator<?> mine = Parts.membersOf(one, Parts.kindOf(one)).iterator();
+        Iterator<?> its = Parts.membersOf(other, Parts.kindOf(other)).iterator();
+        while (mine.hasNext() && its.hasNext()) {
+            if (membersDiffer(mine.next(), its.next())) {
+                return true;
+            }
+        }
+        return mine.hasNext() || its.hasNext();
+    }
+
+    private static boolean isTakenApart(Object value) {
+        Parts.Kind kind = Parts.kindOf(value);
+        return kind == Parts.Kind.RECORD || kind == Parts.Kind.OPTIONAL || Parts.isAShortRow(value);
     }
 }

@@ -114,6 +114,21 @@ public final class Parts {
         return parts;
     }
 
+    /** {@return whether a value has a part that takes long to copy} */
+    public static boolean isAnyLarge(@Nullable Object value) {
+        boolean[] found = {false};
+        visit(value, part -> {
+            found[0] = found[0] || isLarge(part);
+            return false;
+        });
+        return found[0];
+    }
+
+    /** Says whether a part is a list or an array of few members, however large those are. */
+    static boolean isAShortRow(Object part) {
+        return (part instanceof List<?> || part instanceof Object[]) && sizeOf(part) < FEW_MEMBERS;
+    }
+
     /** Says whether a part takes long to copy. */
     static boolean isLarge(Object part) {
         return kindOf(part) == Kind.PRIMITIVES

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -221,6 +222,40 @@ class WhatIsSharedTest {
         }
     }
 
+    record Book(List<Long> sums, List<Long> shown) {
+        static Book of(long sum) {
+            List<Long> sums = new ArrayList<>(List.of(sum));
+            return new Book(sums, Collections.unmodifiableList(sums));
+        }
+    }
+
+    public static final class ChangesATotalBehindItsView implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            publishSum(
+                    data,
+                    data.range(0, 10)
+                            .reduceByKey(row -> row, Book::of, (a, _) -> a)
+                            .map(total -> total.value().sums.set(0, 70L)));
+        }
+    }
+
+    public static final class AddsToATotalBehindItsView implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            publishSum(
+                    data,
+                    data.range(0, 640)
+                            .reduceByKey(row -> row % 2, Book::of, (a, b) -> {
+                                a.sums.set(0, a.sums.getFirst() + b.sums.getFirst());
+                                return a;
+                            })
+                            .map(total -> total.value().shown.getFirst()));
+        }
+    }
+
     public static final class ChangesOneSideOfAListThatIsJoinedWithItself implements Program {
         @Override
         public void wire(Wiring wiring) {
@@ -271,6 +306,8 @@ class WhatIsSharedTest {
                 ChangesAnArrayBehindItsList.class,
                 ChangesBehindAnUnmodifiableMap.class,
                 ChangesAMapBehindItsKeys.class,
+                ChangesATotalBehindItsView.class,
+                AddsToATotalBehindItsView.class,
                 ChangesOneSideOfAListThatIsJoinedWithItself.class,
                 ChangesTotalsThatSharedArraysMegabytesApart.class,
                 ChangesTotalsThatSharedArraysInOtherPieces.class
@@ -314,5 +351,78 @@ class WhatIsSharedTest {
     void aTableThatEachRowRefersToIsNotCopiedForEach() {
         assertThat(Rehearsal.of(ReducesRowsThatReferToATable.class).text("value"))
                 .isEqualTo("0");
+    }
+
+    /** Each task's {@code flatMap} makes a table, which its rows have in a list. The total is the number of rows that came with a copy. */
+    public static final class ReducesRowsThatListATableOfTheirTask implements Program {
+        record Priced(List<Map<Long, Long>> tables, Map<Long, Long> table, long rows, long copies) {}
+
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            Dataset<Priced> rows = data.range(0, 1).flatMap(_ -> {
+                Map<Long, Long> table = new TreeMap<>();
+                for (long code = 0; code < 5_000; code++) {
+                    table.put(code, code);
+                }
+                List<Priced> made = new ArrayList<>();
+                for (int row = 0; row < 2_000; row++) {
+                    made.add(new Priced(new ArrayList<>(List.of(table)), table, 1, 0));
+                }
+                return made;
+            });
+            publishSum(
+                    data,
+                    rows.reduceByKey(
+                                    _ -> 0,
+                                    row -> row,
+                                    (a, b) -> new Priced(a.tables, a.table, a.rows + b.rows, a.copies + copies(b)))
+                            .map(total -> total.value().copies));
+        }
+
+        /** A copy parts what a value holds twice. */
+        @SuppressWarnings("ReferenceEquality")
+        private static int copies(Priced row) {
+            return row.tables.getFirst() == row.table ? 0 : 1;
+        }
+    }
+
+    @Test
+    void norIsOneThatATaskHasMade() {
+        assertThat(Long.valueOf(
+                        Rehearsal.of(ReducesRowsThatListATableOfTheirTask.class).text("value")))
+                .isLessThan(100);
+    }
+
+    /** Every other call keeps the total. It counts the calls whose total has a copy of the table. */
+    public static final class KeepsTheLatestRow implements Program {
+        record Dated(Map<Long, Long> table, long day, long copies) {}
+
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            Map<Long, Long> table = new TreeMap<>();
+            for (long code = 0; code < 200; code++) {
+                table.put(code, code);
+            }
+            publishSum(
+                    data,
+                    data.range(0, 1)
+                            .flatMap(_ -> LongStream.range(0, 2_000).boxed().toList())
+                            .reduceByKey(_ -> 0, row -> new Dated(table, row / 2, 0), (a, b) -> later(a, b, table))
+                            .map(total -> total.value().copies));
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private static Dated later(Dated a, Dated b, Map<Long, Long> table) {
+            Dated later = b.day > a.day ? b : a;
+            return new Dated(later.table, later.day, a.copies + (a.table == table ? 0 : 1));
+        }
+    }
+
+    @Test
+    void norOneThatTheReducerPassesOn() {
+        assertThat(Long.valueOf(Rehearsal.of(KeepsTheLatestRow.class).text("value")))
+                .isLessThan(100);
     }
 }
