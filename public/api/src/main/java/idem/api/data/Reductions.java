@@ -12,7 +12,7 @@ import java.util.List;
  * is watched, such as a table that each element refers to, is given to the reducer itself.
  */
 final class Reductions {
-    /** Copies that no total holds any more are let go once the new ones weigh this much. */
+    /** Copies that no total holds any more are let go once the new ones weigh this much, and as much as the others. */
     private static final long KEPT_BYTES = 8 << 20;
 
     /** A reducer that has so often put a watched part in place of a large one only passes them on, and is then spared the copy. */
@@ -28,6 +28,7 @@ final class Reductions {
     private final List<Object> changed = new ArrayList<>();
 
     private long newBytes;
+    private long settledBytes;
     private int replacements;
 
     /** Whether the reducer has been seen to take a small part into a large total. */
@@ -42,7 +43,7 @@ final class Reductions {
 
     Object first(Object element) {
         settleIfDue();
-        return totalFrom(element);
+        return copyOf(element, List.of());
     }
 
     Object next(Object total, Object element) {
@@ -70,7 +71,7 @@ final class Reductions {
             return next;
         }
         copiesElements = Columns.weight(next) > 2 * Columns.weight(element);
-        return totalFrom(next);
+        return copyOf(next, List.of());
     }
 
     /** Hears of a key, which is kept itself. */
@@ -100,16 +101,7 @@ final class Reductions {
             return total;
         }
         replacements += wasLarge ? 1 : 0;
-        return totalFrom(total);
-    }
-
-    private Object totalFrom(Object value) {
-        int first = pairs.size();
-        Object total = copyOf(value, List.of());
-        if (pairs.size() - first > 2) {
-            watch.addShared(Copies.partedFromViews(pairs, first));
-        }
-        return total;
+        return copyOf(total, List.of());
     }
 
     private Object copyOf(Object value, List<Object> spared) {
@@ -124,8 +116,9 @@ final class Reductions {
     }
 
     private void settleIfDue() {
-        if (newBytes > KEPT_BYTES) {
+        if (newBytes > Math.max(KEPT_BYTES, settledBytes)) {
             settle();
+            settledBytes = Copies.weight(pairs, 0);
         }
     }
 

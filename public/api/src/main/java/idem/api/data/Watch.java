@@ -201,7 +201,8 @@ final class Watch {
                                 + " sees; change a copy of your own, and count or collect with distinct, reduceByKey or an action";
                     case ELEMENTS ->
                         "an element held it together with another element or a function's captures, before each got its own"
-                                + " copy, or a task's flatMap made too many to tell; change a copy";
+                                + " copy, or its list is on both sides of a join, or a task's flatMap made too many to tell;"
+                                + " change a copy";
                     case MATCHES ->
                         "it is in a right element of a join, of which each task has its own copy; change a copy, or use"
                                 + " coGroup to go through all of a key's elements in one call";

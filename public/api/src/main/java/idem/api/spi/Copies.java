@@ -124,26 +124,6 @@ public final class Copies {
         });
     }
 
-    /** {@return the copies of collections that a view among the pairs from an index on shows} The copy of that view won't follow them. */
-    @SuppressWarnings("ReferenceEquality")
-    public static List<Object> partedFromViews(List<Object> pairs, int from) {
-        var copiesByRoot = new IdentityHashMap<Object, List<Object>>(0);
-        for (int at = from; at < pairs.size(); at += 2) {
-            if (Parts.rootOf(pairs.get(at)) != pairs.get(at)) {
-                copiesByRoot.put(Parts.rootOf(pairs.get(at)), new ArrayList<>());
-            }
-        }
-        List<Object> parted = new ArrayList<>();
-        for (int at = from; !copiesByRoot.isEmpty() && at < pairs.size(); at += 2) {
-            List<Object> copies = copiesByRoot.get(Parts.rootOf(pairs.get(at)));
-            if (copies != null) {
-                copies.add(pairs.get(at + 1));
-                parted.addAll(copies.size() == 2 ? copies : copies.size() > 2 ? List.of(copies.getLast()) : List.of());
-            }
-        }
-        return parted;
-    }
-
     /** {@return about how many bytes the copies take, among the pairs from an index on} The members of a short row have their own pairs. */
     public static long weight(List<Object> pairs, int from) {
         long bytes = 0;

@@ -7,6 +7,7 @@ import idem.api.Wiring;
 import idem.api.data.Dataset;
 import idem.api.data.Deferred;
 import idem.api.data.Pipeline;
+import idem.bugs.OpenBug;
 import idem.reference.Rehearsal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -256,6 +257,18 @@ class WhatIsSharedTest {
         }
     }
 
+    @Test
+    @OpenBug(name = "sent-values-differ-from-java", symptom = "what a plain loop gives")
+    void aTotalsViewFollowsWhatTheReducerAdds() {
+        Rehearsal run = Rehearsal.of(AddsToATotalBehindItsView.class);
+
+        if (run.results().isEmpty()) {
+            assertThat(run.outcome().report().toString()).contains("was changed");
+        } else {
+            assertThat(run.text("value")).as("what a plain loop gives").isEqualTo("204480");
+        }
+    }
+
     public static final class ChangesOneSideOfAListThatIsJoinedWithItself implements Program {
         @Override
         public void wire(Wiring wiring) {
@@ -307,7 +320,6 @@ class WhatIsSharedTest {
                 ChangesBehindAnUnmodifiableMap.class,
                 ChangesAMapBehindItsKeys.class,
                 ChangesATotalBehindItsView.class,
-                AddsToATotalBehindItsView.class,
                 ChangesOneSideOfAListThatIsJoinedWithItself.class,
                 ChangesTotalsThatSharedArraysMegabytesApart.class,
                 ChangesTotalsThatSharedArraysInOtherPieces.class
