@@ -434,6 +434,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-is-advised-to-an-open-group](recovery-is-advised-to-an-open-group.md): A recovery was advised to a group that had a leader.
 - [recovery-needs-gigabytes](recovery-needs-gigabytes.md): A recovery of a million results takes about a gigabyte of the command's heap, or more.
 - [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
+- [recovery-never-takes-what-a-late-worker-knows](recovery-never-takes-what-a-late-worker-knows.md): A recovery never took what a late worker knew of a cancelled run.
 - [recovery-reports-sound-results-as-lost](recovery-reports-sound-results-as-lost.md): On a sound cluster, a recovery reported saved results as being on no disk.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [recovery-shuffles-a-finished-runs-results](recovery-shuffles-a-finished-runs-results.md): A recovery that made a new group changed the order of a run's results.

@@ -10,7 +10,9 @@ import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.ResultPlaces;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
 import idem.engine.run.ResultList;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -86,14 +88,14 @@ public final class DiskInventory {
     private static RunListing additionTo(RunListing own, RunListing claimed) {
         Map<String, String> hashes = own.results().stream()
                 .collect(Collectors.toMap(SavedResult::name, SavedResult::sha256, (first, _) -> first));
-        boolean isOver = own.wholeStop().filter(RunListing.Stop::isConfirmed).isPresent();
+        boolean isOver = own.wholeStop().filter(DiskInventory::isFinal).isPresent();
         List<SavedResult> more = claimed.confirmed().stream()
                 .filter(result ->
                         !isOver && result.sha256().equals(hashes.getOrDefault(result.name(), result.sha256())))
                 .toList();
         RunListing.Stop end = claimed.stop();
         boolean mayEnd = end != null
-                && (own.stop() == null || !own.stop().isConfirmed())
+                && (own.stop() == null || !isFinal(own.stop()))
                 && end.results()
                         >= own.confirmed().stream()
                                 .map(SavedResult::name)
@@ -107,6 +109,11 @@ public final class DiskInventory {
                 more,
                 List.of(),
                 own.lifecycle());
+    }
+
+    /** A restored run may have been cancelled, or have failed, short of where its other history got. */
+    private static boolean isFinal(RunListing.Stop stop) {
+        return stop.isConfirmed() && (stop.phase() == Phase.FINISHED || RunState.disputesResults(stop.why()));
     }
 
     /** Takes in what a witness has kept. A cancel adds no run that the disks lack. */

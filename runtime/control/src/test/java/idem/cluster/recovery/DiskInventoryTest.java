@@ -74,6 +74,20 @@ class DiskInventoryTest {
     }
 
     @Test
+    void aWorkerAddsWhatARunHadSavedBeforeItWasRestoredAndCancelled() {
+        List<SavedResult> both = List.of(result("early", "1"), result("late", "2"));
+        var finished = new RunListing.Stop(Phase.FINISHED, null, "", 2);
+        add(0, run("a", CANCELLED, both.subList(0, 1), List.of()), "1", "2");
+
+        findings.addWordOfWorkers(
+                List.of(new DiskContents(List.of(run("a", finished, both, List.of())), Set.of(), List.of())));
+
+        RunListing found = findings.runs().getFirst().listing();
+        assertThat(found.confirmed()).extracting(SavedResult::name).containsExactly("early", "late");
+        assertThat(found.stop()).isEqualTo(finished);
+    }
+
+    @Test
     void whatAStoppedRunStoredButNeverSavedIsNoResult() {
         add(0, run("a", null, List.of(), List.of(result("saved", "1"), result("late", "2"))), "1", "2");
         assertThat(findings.runs().getFirst().listing().unconfirmed()).hasSize(2);
