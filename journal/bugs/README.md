@@ -379,6 +379,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pattern-drops-gzipped-and-capital-parts](pattern-drops-gzipped-and-capital-parts.md): A pattern left out a part that was gzipped, or had other capitals.
+- [pattern-passes-over-a-packed-part-named-by-a-word](pattern-passes-over-a-packed-part-named-by-a-word.md): A pattern passed over a packed part whose name differed by a word.
 - [pattern-passes-over-an-unfinished-part](pattern-passes-over-an-unfinished-part.md): A pattern passed over `part-2.tmp`, and a folder read conversions beside their originals.
 - [pattern-still-drops-packed-parts](pattern-still-drops-packed-parts.md): A pattern still left out some packed parts.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
@@ -446,6 +447,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [reference-rewalks-forwarded-futures](reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
 - [refilled-exception-crashes-the-nodes](refilled-exception-crashes-the-nodes.md): A call of `fillInStackTrace` crashed node after node.
+- [refused-in-a-recoverys-last-moment](refused-in-a-recoverys-last-moment.md): A waiting client was refused in a recovery's last moment.
 - [refused-submission-blocks-a-run](refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
 - [released-node-does-not-start-after-going-back](released-node-does-not-start-after-going-back.md): Version 0.2.0 did not start on its backup after an upgrade was called off.
 - [released-runs-fail-verify-after-the-upgrade](released-runs-fail-verify-after-the-upgrade.md): Sound runs of version 0.2.0 no longer verified.

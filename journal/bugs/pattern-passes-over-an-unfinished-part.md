@@ -17,4 +17,4 @@ A folder named as a draft is refused too. And `*_EUR/*.csv` now finds `book=A_EU
 
 **Test.** The new cases of both tables in `TableFilesTest`.
 
-**Cost.** A file such as `part-2.rds` beside `part-1.csv` now stops `part-*.csv`.
+**Cost.** A file such as `part-2.bin` beside `part-1.csv` now stops `part-*.csv`.

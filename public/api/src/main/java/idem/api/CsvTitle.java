@@ -20,7 +20,7 @@ final class CsvTitle {
     /** How the labels of common notes begin. Nothing but the word tells "Rows,20" from "East,20". */
     private static final Pattern LABEL = Pattern.compile(
             "(?i)(as (at|of)|author|count|created|currency|date|exported|generated|month|note|period|prepared|printed"
-                    + "|quarter|record|report|row|run|sample|seed|source|title|unit|updated|version|year)s?( .*)?");
+                    + "|quarter|record|report|row|run|sample|seed|source|title|total|unit|updated|version|year)s?( .*)?");
 
     /** Titles and labels are written so, and "east", "TX" and "P-1" are not. */
     private static final Pattern CAPITALIZED = Pattern.compile("\\p{Lu}.*\\p{Ll}|\\p{Lo}");
@@ -99,7 +99,9 @@ final class CsvTitle {
     /** Judges the only cell of a row that is as wide as the table. */
     private boolean isTitle(List<Cell> cells, int column) {
         Cell cell = cells.get(column);
-        if (isWrittenAsData(column, cell)) {
+        // "Q4-2026" is a title unless codes have its form, and so is a year or a date that stands apart.
+        boolean mayNameAPeriod = width > 1 && column == 0 && (cell.kind() == Kind.CODE || setApart) && !below.isEmpty();
+        if (mayNameAPeriod ? below.has(column, cell) : isWrittenAsData(column, cell)) {
             return false;
         }
         long strange = below.strangeCharacters(column, cell);
@@ -122,7 +124,11 @@ final class CsvTitle {
             return true;
         }
         boolean isPadded = !isFilled.test(width - 1);
-        return (isLabelled && (setApart || isPadded)) || (!looksLikeData && (hasAStranger || setApart));
+        boolean mayBeInAnotherOrder = !isLabelled
+                && (cells.getFirst().kind().isFigure()
+                        || cells.stream().anyMatch(cell -> anyColumn(column -> below.has(column, cell))));
+        return (isLabelled && (setApart || isPadded))
+                || (!looksLikeData && !mayBeInAnotherOrder && (hasAStranger || setApart));
     }
 
     /** Judges a row with other columns than the table's, as a note has, and a row of another export too. */
@@ -133,7 +139,9 @@ final class CsvTitle {
             return false;
         } else if (hasLabel(cells) || !hasWhatIsRead(cells)) {
             return true;
-        } else if (figures > 1 || (!first.isEmpty() && anyColumn(column -> isWrittenAsData(column, first)))) {
+        } else if (figures > 1
+                || cells.stream().filter(cell -> !cell.isEmpty()).count() > Math.max(2, width)
+                || (!first.isEmpty() && anyColumn(column -> isWrittenAsData(column, first)))) {
             return false;
         }
         boolean isWrittenAlike = anyColumn(column -> isWrittenLike(column, first));

@@ -87,6 +87,18 @@ final class FilePattern {
         return path.lastIndexOf('.') > path.lastIndexOf('/');
     }
 
+    /** {@return whether the name's last part has other text than stars and endings} */
+    boolean hasAStem() {
+        return !path.substring(path.lastIndexOf('/') + 1).matches("(?s)\\*+(?:\\..*)?");
+    }
+
+    boolean hasAWordForAStar(String file) {
+        Matcher match = asFolded.getFirst().matcher(folded(file));
+        return match.matches()
+                && IntStream.rangeClosed(1, match.groupCount())
+                        .anyMatch(star -> match.group(star).chars().anyMatch(Character::isLetter));
+    }
+
     /** {@return what the name says of the folder or file at some depth, which is nothing below its own end} */
     String nameAt(int depth) {
         String[] names = path.split("/", -1);

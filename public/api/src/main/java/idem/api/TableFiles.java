@@ -42,10 +42,10 @@ final class TableFiles {
     private static final Pattern UNFINISHED_FOLDER = Pattern.compile("(?is)[^=]*(?:" + UNFINISHED + "|\\.part)/");
 
     /** The endings of what is no part, though it is named like one: backups, parts that were switched off, and documents about them. */
-    private static final Pattern OF_NO_PART =
-            Pattern.compile("(?i)(?:[~#]|[._-](?:bak|backup|orig|old|sw[op]|off|disabled|ignored?|skip"
+    private static final Pattern OF_NO_PART = Pattern.compile(
+            "(?i)(?:[~#]|[._-](?:bak|backup|orig|old|sw[op]|off|disabled|ignored?|skip"
                     + "|md5|sha\\d*|sig|asc|dvc|lock|log|done|ok|idx|tbi|meta|metadata|schema|manifest|csvt|prj"
-                    + "|json|jsonl|ya?ml|toml|xml|md|html?|pdf|png|jpe?g|svg|docx?|xls[xmb]?|ods|py|r|sql|sh|ipynb))$");
+                    + "|json|jsonl|ya?ml|toml|xml|md|html?|pdf|png|jpe?g|svg|docx?|xls[xmb]?|ods|py|r|sql|sh|ipynb|java|jar|out|err|rds|rdata|dta|sav|sas7bdat|pkl))$");
 
     /** A pattern that names one of these formats leaves the others out on purpose. */
     private static final List<String> TABLE_ENDINGS = Stream.of(".csv", ".tsv", ".txt", ".parquet")
@@ -73,7 +73,12 @@ final class TableFiles {
             + IN_NO_VALUE + "| [2-9](?=\\.[^/]*$)|(?=\\.\\d)(?<=\\.(?:" + FORMATS + "))\\.[1-9]\\d?$)");
 
     /** How {@code split} and writers of parts count on after a file's ending. */
-    private static final Pattern PIECE = Pattern.compile("[^/]*\\d|[._-](?:part[._-]?)?(?!gz)[a-z]{2}(?:\\.gz)?$");
+    private static final Pattern PIECE = Pattern.compile(
+            "[^/]*\\d|[._-](?:part[._-]?)?(?!gz)a*[a-z]{2}(?:\\.gz)?$|[_-][^/]+\\.(?:csv|tsv|txt|parquet)(?:\\.gz)?$");
+
+    /** What a part has in place of its ending if it is packed, or is being written. */
+    private static final Pattern OF_A_PART =
+            Pattern.compile("(?is)(?:\\.(?:" + FORMATS + "|part)(?![a-z]).*)?|" + PACKED + "|" + UNFINISHED);
 
     private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
 
@@ -85,12 +90,16 @@ final class TableFiles {
 
     private final Set<String> series;
 
+    /** Whether the pattern says how the parts' names begin or end, and they differ by words, as {@code claims-jan} and {@code claims-feb} do. */
+    private final boolean areNamedByWords;
+
     private TableFiles(Input input, String name) {
         pattern = new FilePattern(name);
         List<String> files = pattern.withoutOtherSpellingsOfItsFolder(input.files());
         parts = files.stream().filter(this::couldBePart).toList();
         found = parts.stream().map(TableFiles::identity).collect(Collectors.toSet());
         series = found.stream().map(TableFiles::seriesOf).collect(Collectors.toSet());
+        areNamedByWords = pattern.hasAStem() && parts.stream().anyMatch(pattern::hasAWordForAStar);
         refuseUnfinished(input, files);
         if (name.contains("*")) {
             files.stream()
@@ -177,7 +186,12 @@ final class TableFiles {
             String name = shown.substring(0, end);
             String added = shown.substring(end);
             boolean isAPartsName = couldBePart(name) && (added.isEmpty() || pattern.endsInAnEnding());
-            if (isAPartsName || lacksOnlyAnEnding(name)) {
+            if (isAPartsName
+                    || lacksOnlyAnEnding(name)
+                    || (areNamedByWords
+                            && name.indexOf('.', start) < 0
+                            && OF_A_PART.matcher(added).matches()
+                            && matchesWithAnEnding(name))) {
                 boolean isInAnotherFormat = !isAPartsName
                         && !couldBePart(shown + ".gz")
                         && TABLE_ENDINGS.stream().anyMatch(ending -> FileNames.endsIn(shown, ending));
@@ -195,9 +209,11 @@ final class TableFiles {
     }
 
     private boolean lacksOnlyAnEnding(String name) {
-        return series.contains(seriesOf(identity(name)))
-                && Stream.concat(TABLE_ENDINGS.stream(), Stream.of(".gz"))
-                        .anyMatch(ending -> couldBePart(name + ending));
+        return series.contains(seriesOf(identity(name))) && matchesWithAnEnding(name);
+    }
+
+    private boolean matchesWithAnEnding(String name) {
+        return Stream.concat(TABLE_ENDINGS.stream(), Stream.of(".gz")).anyMatch(ending -> couldBePart(name + ending));
     }
 
     private static InvalidInputException unfinished(String file, String leftOver) {

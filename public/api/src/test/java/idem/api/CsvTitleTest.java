@@ -85,6 +85,9 @@ class CsvTitleTest {
             region loss      ! 1 ! East,2027-01-02,20/nregion,loss/nSouth,3
             region loss      ! 1 ! east,20/nregion,date,loss
             region loss      ! 2 ! loss/n20/n7/nregion,loss/nsouth,3
+            region loss      ! 1 ! 619.36,East/nregion,loss/nSouth,3
+            region loss      ! 1 ! South,Ann,Wind/nloss,region,name/n3,South,Bo
+            region loss      ! 1 ! East,Wind,20/n/nregion,loss/nSouth,3
             metric value     ! 1 ! Count,5,/nmetric,value,unit/nYear,2027,a/nLoss,3,EUR
             """)
     void refusesARowThatCouldBeData(String columns, int line, String text) {
@@ -171,6 +174,9 @@ class CsvTitleTest {
             strings = {
                 "Annual losses,/npolicy,loss/nTX,1/nUT,2/nWA,3",
                 "Annual Losses,/npolicy,loss/nsouth,1/ntexas,2/nwest,3",
+                "Q4-2026,/npolicy,loss/nP3,1/nP1,2/nP2,3",
+                "2027,/n,/npolicy,loss/n7,1/n8,2/n9,3",
+                "Total,6/n/npolicy,loss/nAnn,1/nBo,2/nCy,3",
                 "Top claims,/npolicy,loss/nP-3,1/nP-2,2/nP-1,3",
                 "Losses, 2027/npolicy; loss/nTX; 1/nUT; 2/nWA; 3"
             })

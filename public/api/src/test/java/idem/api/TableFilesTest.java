@@ -68,6 +68,9 @@ class TableFilesTest {
             t                  ! t/f=a.csv/0.csv, t/f=a.txt/0.csv             ! u.csv
             t                  ! t/a.parquet/0.parquet, t/a.parquet/1.parquet, t/b.csv ! u.csv
             *.csv              ! a.csv, a_north.csv, a_old.csv, tmp_b.csv     ! a.csv-metadata.json
+            c-*.csv            ! c-jan.csv                                    ! c-jan.zip, c-feb.parquet, c-model.bin, c-notes.txt, d.zip
+            *.csv              ! 1.csv, jan.csv                               ! 3.out, photos.zip, Makefile
+            t                  ! t/a.csv.aaa, t/a.csv.aab, t/b.csv_north.csv, t/b.csv_south.csv ! u.csv
             t                  ! t/a.csv.aa, t/a.csv.ab                       ! u.csv
             t.csv              ! t.csv                                        ! t.csv.gz
             """)
@@ -133,6 +136,12 @@ class TableFilesTest {
             t                 ! t/a.csv          ! t/a.sync-conflict-20270108-101500-ABCDEF7.csv ! copies of one part
             t/**/*.csv        ! t/a/0.csv        ! t/a/b/1.csv                        ! stars stand for no slash
             t/**/*.csv        ! t/a/0.csv        ! t/1.csv                            ! stars stand for no slash
+            c-*.csv           ! c-jan.csv        ! c-feb.zip                          ! packed
+            c-*.csv           ! c-jan.csv        ! c-feb.gz                           ! packed
+            c-*.csv           ! c-jan.csv        ! c-feb                              ! did not finish
+            c-*.csv           ! c-jan.csv        ! c-feb.tmp                          ! did not finish
+            c-*.csv.gz        ! c-jan.csv.gz     ! c-feb.csv.bz2                      ! packed
+            */c.csv           ! a/c.csv          ! b/c.zip                            ! packed
             p-*.csv           ! p-1.csv          ! p-2.tmp                            ! did not finish
             p-*.csv           ! p-1.csv          ! p-2.part                           ! did not finish
             p-*.csv           ! p-1.csv          ! p-2                                ! did not finish
