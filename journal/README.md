@@ -227,6 +227,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## Testing
 - [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.
 - [clients](clients.md): why the Python and Java clients hand command lines to a process that stays.
+- [clients-at-ten-times-the-size](clients-at-ten-times-the-size.md): the time and memory of both clients as files, results, futures and runs grow.
 - [a-release](a-release.md): the tarball, the one place for the version, and how a new project finds its jars.
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
