@@ -13,3 +13,7 @@ A profile then showed a large part of the remaining time in the command's own re
 **Test.** `ManyKeptRunsTest.aRecoveryCommitsNoRunThatTheLedgerHas`.
 
 **Cost.** A new kind of entry in the log.
+
+**Real runs were still committed.** That test's runs had themselves been added by a recovery. With 10,000 real ones, the first recovery logged all of them again, in 6.6 MB.
+Stopping a stopped run once more gives it a plain ticket for the queue, and other empty arrays than a snapshot's, and either made it seem changed. `RunRecord.addsNothingTo` now looks past both.
+`norOneThatRanBesideOthers` and `norOneThatWasInASnapshot` fail without that. The recovery then logged under a kilobyte, but [took no less time](../indexes-exchange-news.md#real-runs).

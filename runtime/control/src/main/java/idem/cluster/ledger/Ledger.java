@@ -391,7 +391,8 @@ public record Ledger(
             Ledger after = before.restore(part);
             Ledger known = before;
             if (!after.table().changedSince(known.table()).stream()
-                    .allMatch(run -> known.run(run.id()).filter(run::equals).isPresent())) {
+                    .allMatch(run ->
+                            known.run(run.id()).filter(run::addsNothingTo).isPresent())) {
                 lacked.add(part);
                 before = after;
             }

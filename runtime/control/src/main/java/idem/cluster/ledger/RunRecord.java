@@ -345,6 +345,14 @@ public record RunRecord(
         return stoppedAs(found);
     }
 
+    /** A recovery stops each stopped run again, which gives it a plain ticket and other empty arrays. That is no news. */
+    boolean addsNothingTo(RunRecord known) {
+        return equals(
+                known.isRunning()
+                        ? known
+                        : known.with(known.state.stoppedAs(known.state)).with(ticket));
+    }
+
     /** A recovery adds a run a page at a time, so the results that a page does not name are left out of the merge. */
     RunRecord stoppedAs(RunListing found) {
         RunListing own = listing();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
@@ -13,6 +14,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.RunSerial;
 import idem.engine.run.Phase;
+import idem.engine.wire.RecordCodec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -42,6 +44,30 @@ class ManyKeptRunsTest {
         }
     }
 
+    /** After a power cut, every ledger has been read from a snapshot. */
+    @Test
+    void norOneThatWasInASnapshot() {
+        var stop = new RunListing.Stop(Phase.CANCELLED, null, "", 0);
+        var run = new Entry.Restore(new RunListing(1, "run", null, stop, List.of(), List.of()));
+        RecordCodec<Ledger> codec = RecordCodec.of(Ledger.class);
+
+        Ledger read = codec.decode(codec.encode(Ledger.EMPTY.apply(run)));
+
+        assertThat(read.lackedOf(List.of(run))).isEmpty();
+    }
+
+    /** A run that has been through the queue has a ticket, of which no disk knows. */
+    @Test
+    void norOneThatRanBesideOthers() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            long endless = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+            var _ = cluster.client.await(RunsTest.submit(cluster, LostGroupTest.Squares.class), _ -> {}, _ -> {});
+            cluster.client.cancel(endless);
+
+            assertThat(entriesOfARecovery(cluster)).isEqualTo(entriesOfARecovery(cluster));
+        }
+    }
+
     @Test
     void anOutlineNamesTheKeptRunsInAFewBytes() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
@@ -55,6 +81,13 @@ class ManyKeptRunsTest {
             assertThat(LongStream.rangeClosed(1, RUNS + 1)
                             .filter(run -> !outline.keptRuns().contains(new RunSerial(1, run))))
                     .containsExactly(7L, RUNS + 1L);
+        }
+    }
+
+    private static long entriesOfARecovery(InProcessCluster cluster) throws Exception {
+        long before = cluster.awaitSettled(1).version();
+        try (Recovery recovery = Recovery.inspect(cluster.config, List.of())) {
+            return recovery.carryOut(0).status().version() - before;
         }
     }
 
