@@ -128,11 +128,15 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [draining](draining.md): when a node can safely be stopped.
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
 - [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
+- [tainted-results](tainted-results.md): why the gate withholds only what a replay has influenced, why that is safe, and the finer gates that were not built.
+- [shelving-a-commit](shelving-a-commit.md): why a run computes a checkpoint again at once, and keeps the old one to return to.
 - [outages](outages.md): why three voters stay three, how a majority goes on without a dead voter, and when slow voters are replaced.
 - [indexes-exchange-news](indexes-exchange-news.md): how indexes, entries, outlines and joins stopped growing with the runs that are kept.
 - [restores-and-fences](restores-and-fences.md): why a recovery must fence the old group, suspends deletions, and takes holds and cancels from the witness.
 - [review-of-restores-and-fences](review-of-restores-and-fences.md): five gaps that an independent review found in those guards, and what held.
 - [workers-certificates](workers-certificates.md): six ways round a role for workers, and what a worker's key can still do.
+- [a-workers-word](a-workers-word.md): how a server knows that no worker has handled a routed frame, without signing it.
+- [signed-holds](signed-holds.md): why the leader signs the witness's holds and cancels, and how an earlier witness is still believed.
 - [the-known-losses](the-known-losses.md): each way to lose saved data that the manual had admitted, and what became of it.
 - [clients-remember](clients-remember.md): how a client notices that a whole cluster has gone back, and how a recovery tells it to go on.
 - [founding-permit](founding-permit.md): why `--found` counts for an hour.
@@ -172,6 +176,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [night-on-a-small-fleet](night-on-a-small-fleet.md): a ninth of `night` on 64 rented machines, with faults and sick machines.
 - [night-at-full-size](night-at-full-size.md): `night` on 499 rented machines, and `million` on 64 of eight cores.
 - [night-with-fewer-waits](night-with-fewer-waits.md): `night` after 0.3.0 on 128 and 499 machines, and what each change gained alone.
+- [outages-on-112-machines](outages-on-112-machines.md): a split in half, a power cut and the standard faults, with taints and shelved commits.
 - [stolen-time](stolen-time.md): why `night` had got slower, what it waits for on 499 rented machines, and which of them a run leaves out.
 - [one-speed](one-speed.md): which measures of a machine predict its lateness, and the one figure that runs now get.
 - [quicker-alarms](quicker-alarms.md): why the last verdict of a spell of sick machines came late, and what shortens it.

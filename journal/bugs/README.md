@@ -40,6 +40,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [chain-of-several-homes-is-forgotten-slowly](chain-of-several-homes-is-forgotten-slowly.md): A chain of large values with several homes was forgotten at one value a commit.
 - [charset-without-a-name](charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
 - [check-accepts-what-cannot-travel](check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
+- [check-accepts-what-fails-later](check-accepts-what-fails-later.md): The check accepts some programs that then fail.
 - [check-calls-a-constant-map](check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
 - [checkpoint-age-shows-zero](checkpoint-age-shows-zero.md): A checkpoint's age showed as 0 while no node with shards answered.
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
@@ -56,7 +57,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-runs-unchecked-program](cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [cluster-set-leaves-no-mark](cluster-set-leaves-no-mark.md): A restore silently undid `cluster set --confirm true`.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
+- [collections-guess-what-is-shared](collections-guess-what-is-shared.md): The collections guessed what was shared, which failed sound programs and let wrong ones pass.
 - [collections-miss-some-changes](collections-miss-some-changes.md): The collections missed three kinds of change to something shared.
+- [collections-on-small-heaps](collections-on-small-heaps.md): A pipeline's workers take more than its memory.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [column-names-lose-their-signs](column-names-lose-their-signs.md): A column's name lost its sign, and pandas's periods were numbers.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
@@ -137,8 +140,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [format-1-takeover-stops-the-cluster](format-1-takeover-stops-the-cluster.md): An early folder of format 1 was taken over, though its log could not be read.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
 - [forwarded-futures-stall-checkpoint](forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
+- [forwarded-tasks-fill-the-heap](forwarded-tasks-fill-the-heap.md): Results piled up behind the first of a thousand tasks.
 - [found-left-on-begins-a-second-cluster](found-left-on-begins-a-second-cluster.md): `--found` that was left on began a second cluster.
 - [founder-that-missed-the-start-counts-as-lost](founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
+- [full-cache-is-silent](full-cache-is-silent.md): A full disk cost a what-if its reuse, and only a node's log said so.
 - [full-disk-cannot-be-removed-after-a-hold](full-disk-cannot-be-removed-after-a-hold.md): A node with a full disk could not be removed after a hold.
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-is-blamed-on-the-caller](full-disk-is-blamed-on-the-caller.md): A full disk under `--out` was reported as bad usage.
@@ -178,6 +183,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-is-not-the-one-that-was-meant](input-is-not-the-one-that-was-meant.md): A run could get an input that its submitter had not meant.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [int-and-long-keys-join-nothing](int-and-long-keys-join-nothing.md): A join of an `int` key with a `long` key matched nothing.
+- [interrupt-is-ignored-by-a-transfer](interrupt-is-ignored-by-a-transfer.md): An interrupted wait hung on a silent server behind `--out`.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [interrupted-fetch-goes-on-writing-files](interrupted-fetch-goes-on-writing-files.md): An interrupted wait for a finished run went on downloading.
 - [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` left a restored cluster serving its older state.
@@ -257,7 +263,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lone-voter-waits-for-a-removed-partner](lone-voter-waits-for-a-removed-partner.md): A lone voter waited for a partner that had been removed.
 - [long-call-blocks-every-drain](long-call-blocks-every-drain.md): One long call held up the drain of every node of its run.
 - [long-call-makes-its-node-seem-idle](long-call-makes-its-node-seem-idle.md): A node in a long call seemed idle, and was given a lost shard.
-- [long-call-on-a-tight-heap-freezes-other-runs](long-call-on-a-tight-heap-freezes-other-runs.md): A long call on a tight heap all but stops other runs.
+- [long-call-on-a-tight-heap-freezes-other-runs](long-call-on-a-tight-heap-freezes-other-runs.md): A long call on a tight heap all but stopped other runs.
 - [long-call-stops-all-saves-after-a-kill](long-call-stops-all-saves-after-a-kill.md): One object in a long call stopped all of a run's saves after any kill.
 - [long-delay-keeps-the-cluster-unsettled](long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
 - [long-delay-outlasts-the-clients-patience](long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
@@ -280,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [many-objects-publishing-at-once-take-the-control-group-down](many-objects-publishing-at-once-take-the-control-group-down.md): Many objects that published at once took the control group down.
 - [members-resolved-unlike-the-jvm](members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
 - [method-named-like-a-resume-copy](method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
+- [misleading-messages](misleading-messages.md): Four messages misled.
 - [missed-hold-stays-forgotten](missed-hold-stays-forgotten.md): A hold that a recovery had missed stayed forgotten.
 - [missed-old-hold-loses-to-a-tombstone](missed-old-hold-loses-to-a-tombstone.md): A hold of version 0.2.0 that a recovery missed does not save its run.
 - [more-copies-and-volumes-of-parts](more-copies-and-volumes-of-parts.md): A pattern read the copies of macOS and wget, and passed over volumes.
@@ -293,6 +300,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [name-server-outage-stops-a-node-for-good](name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
 - [names-of-deep-children-fill-the-heap](names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
 - [naming-the-own-archive-takes-no-report-back](naming-the-own-archive-takes-no-report-back.md): The rule deleted a run that `idem archive` had found damaged.
+- [narrow-rows-pass-as-notes](narrow-rows-pass-as-notes.md): One or two narrow rows above a header still passed as notes.
 - [nested-duration-is-read-as-microseconds](nested-duration-is-read-as-microseconds.md): A duration in a struct or a list was still read as a number.
 - [nested-futures-resend-history](nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
@@ -326,6 +334,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [old-disk-revives-an-undone-drain](old-disk-revives-an-undone-drain.md): An old disk revived a drain that was undone.
 - [old-failed-run-listed-as-finished](old-failed-run-listed-as-finished.md): A run that an early build ended with halted objects was listed as finished.
 - [old-group-serves-after-a-recovery-elsewhere](old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
+- [old-key-retry-after-a-deletion](old-key-retry-after-a-deletion.md): A keyed run of 0.3.0 can't be retried once a run that it read is deleted.
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
 - [old-note-in-a-read-only-folder-bars-a-disk](old-note-in-a-read-only-folder-bars-a-disk.md): A note in a folder that had become read-only kept a disk out.
@@ -366,9 +375,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pattern-drops-gzipped-and-capital-parts](pattern-drops-gzipped-and-capital-parts.md): A pattern left out a part that was gzipped, or had other capitals.
+- [pattern-passes-over-an-unfinished-part](pattern-passes-over-an-unfinished-part.md): A pattern passed over `part-2.tmp`, and a folder read conversions beside their originals.
 - [pattern-still-drops-packed-parts](pattern-still-drops-packed-parts.md): A pattern still left out some packed parts.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
+- [paused-worker-holds-runs-for-30-s](paused-worker-holds-runs-for-30-s.md): A paused worker held its runs up for 30 s.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [plain-run-fails-for-the-memory-of-its-tapes](plain-run-fails-for-the-memory-of-its-tapes.md): A plain run failed for the memory of the tapes that it recorded.
 - [plot-omits-a-lost-node](plot-omits-a-lost-node.md): The plot of results omitted a lost node.
@@ -378,11 +389,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [protobuf-gets-no-verdict](protobuf-gets-no-verdict.md): The check gave no verdict on a program that used protobuf.
 - [python-client-submits-a-renamed-folders-input](python-client-submits-a-renamed-folders-input.md): The Python client submitted the input of a working folder that had been renamed away.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
+- [python-key-is-refused-after-the-upgrade](python-key-is-refused-after-the-upgrade.md): After the upgrade, Python's retry with a key was refused for a float such as 1.125.
 - [python-number-gains-an-exponent](python-number-gains-an-exponent.md): The Python client added an exponent to a number.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [queued-arrays-take-twice-their-size](queued-arrays-take-twice-their-size.md): Queued arrays took twice their size, and spills hid that.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
+- [reader-can-alter-the-witness](reader-can-alter-the-witness.md): A reader could forge a release or a cancel in the witness.
+- [reader-suspends-deletions](reader-suspends-deletions.md): Any reader can suspend deletions.
 - [readers-download-fails-without-a-leader](readers-download-fails-without-a-leader.md): A reader's download went on after an outage, and still failed for a few results.
 - [records-are-written-without-their-accessors](records-are-written-without-their-accessors.md): Records were written without their accessors.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
@@ -458,6 +472,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-loses-childs-credit](replay-loses-childs-credit.md): A replayed parent had no credit for its child.
 - [replay-misleads-other-shards](replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
+- [replays-wait-for-the-slowest](replays-wait-for-the-slowest.md): A recovered shard's results wait for the slowest replay.
+- [run-waits-for-a-lost-checkpoint](run-waits-for-a-lost-checkpoint.md): A run waited for a checkpoint that it could compute again.
 - [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [replicas-restart-in-an-election](replicas-restart-in-an-election.md): Replicas started again in the middle of an election.
@@ -472,6 +488,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restore-from-before-a-change-of-archive-loses-holds](restore-from-before-a-change-of-archive-loses-holds.md): After a restore from before a change of archives, the messages went in a circle, and the way out lost the holds.
+- [restore-voids-a-revocation](restore-voids-a-revocation.md): A restore of every folder undoes a revocation.
 - [restored-cluster-serves-a-new-client](restored-cluster-serves-a-new-client.md): Machines that are restored whole serve their older state to a client with no record.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
 - [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.
@@ -505,6 +522,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [row-constructors-escape-the-static-state-check](row-constructors-escape-the-static-state-check.md): The check of static state skipped the constructors that Idem calls.
 - [rows-of-another-export-are-dropped](rows-of-another-export-are-dropped.md): Rows with another separator or fewer columns were still taken for a title.
 - [run-does-not-say-that-only-voters-are-left](run-does-not-say-that-only-voters-are-left.md): A run did not say that it waited for a large cluster to shrink.
+- [rows-sorted-by-a-later-column-are-dropped](rows-sorted-by-a-later-column-are-dropped.md): After `sort` by a later column, the rows above the header were dropped.
 - [run-fails-for-a-stopped-runs-memory](run-fails-for-a-stopped-runs-memory.md): A run failed for the memory that a stopped run's thread still held.
 - [rows-above-a-header-are-dropped-as-a-title](rows-above-a-header-are-dropped-as-a-title.md): Rows of data above a CSV header were dropped as a title.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
@@ -611,6 +629,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [task-results-fill-the-heap](task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
+- [the-wrong-run-is-stopped](the-wrong-run-is-stopped.md): A harmless run was stopped just after a greedy one.
 - [tied-roll-call-delays-a-verdict](tied-roll-call-delays-a-verdict.md): A tied roll call delayed a verdict.
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
 - [translated-errors-hide-a-refusal](translated-errors-hide-a-refusal.md): In another language, a refused connection was not recognised.
@@ -630,6 +649,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-recovered-foundings-both-serve](two-recovered-foundings-both-serve.md): Two foundings that had each been recovered both went on serving.
 - [two-runs-restart-a-node-without-end](two-runs-restart-a-node-without-end.md): Two runs could restart a node without end.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
+- [two-waits-on-one-folder](two-waits-on-one-folder.md): One of several waits for a run failed if they shared a folder.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
 - [unborn-child-escapes-the-replay-check](unborn-child-escapes-the-replay-check.md): The futures of a child that a replay is slow to spawn are not compared.
 - [unconfirmed-change-passes-for-a-failed-one](unconfirmed-change-passes-for-a-failed-one.md): A `delete` that had deleted its run said only to try again later.
@@ -650,6 +670,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-kills-a-drained-node](up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
 - [up-starts-a-removed-node](up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
 - [up-then-recover-in-a-copy-founds-again](up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
+- [upgrade-fails-a-run](upgrade-fails-a-run.md): An upgrade can fail a run that is under way.
 - [upgrade-turns-a-finished-base-into-a-failed-run](upgrade-turns-a-finished-base-into-a-failed-run.md): A rolling upgrade turned a finished base into a failed run.
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
@@ -669,6 +690,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
 - [verify-refuses-an-upgraded-example](verify-refuses-an-upgraded-example.md): `verify` refused a sound run of an example that had gone through an upgrade.
 - [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
+- [verify-refuses-old-sound-runs](verify-refuses-old-sound-runs.md): `verify` can't confirm some sound runs of an earlier release.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
@@ -685,6 +707,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
+- [worker-key-forges-and-destroys](worker-key-forges-and-destroys.md): A worker's key could destroy saved runs.
 - [wrong-base-stays-usable](wrong-base-stays-usable.md): A run that `verify` had found wrong could still be reused.
 - [wrong-guesses-move-shards](wrong-guesses-move-shards.md): A large run moved the shards of sound machines at their judges' warning.
+- [wrong-refusals](wrong-refusals.md): Some sound input and programs were refused.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.
