@@ -2,6 +2,10 @@ package idem.engine.wire;
 
 import idem.engine.ports.SharedBytes;
 import idem.engine.snapshot.ArrayBytes;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -10,24 +14,44 @@ public final class ByteSource {
     /** From this many on, a bulk copy repays the cost of setting it up. */
     private static final int LEAST_BULK_WORDS = 16;
 
-    final byte[] bytes;
+    private static final InputStream NO_STREAM = InputStream.nullInputStream();
+    private static final int WINDOW_BYTES = 64 << 10;
+
+    /** In a stream, it can seek back by so much, which is two of the longest numbers. */
+    private static final int MOST_SEEK_BYTES = 20;
+
+    /** All of them, or else a window on the stream. */
+    byte[] bytes;
+
     private int at;
+    private InputStream stream = NO_STREAM;
+    private long beforeWindow;
+    private long afterWindow;
 
     public ByteSource(byte[] bytes) {
         this.bytes = bytes;
     }
 
+    /** Reads so many bytes of a stream, and throws {@link UncheckedIOException} if it can't. */
+    ByteSource(InputStream stream, long length) {
+        this(new byte[0]);
+        this.stream = stream;
+        afterWindow = length;
+    }
+
+    /** It may wrap in a long stream, and is then good only for {@link #seek}. */
     public int position() {
-        return at;
+        return (int) beforeWindow + at;
     }
 
     public ByteSource seek(int position) {
-        at = position;
+        at = position - (int) beforeWindow;
         return this;
     }
 
     public int getInt() {
-        return (int) ByteWriter.INT.get(bytes, take(Integer.BYTES));
+        int start = take(Integer.BYTES);
+        return (int) ByteWriter.INT.get(bytes, start);
     }
 
     public long getLong() {
@@ -50,7 +74,7 @@ public final class ByteSource {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             if (at == bytes.length) {
-                throw malformed("the message is cut short");
+                slideWindow(1);
             }
             byte next = bytes[at++];
             value |= (next & 0x7FL) << shift;
@@ -81,29 +105,31 @@ public final class ByteSource {
     /** Reads a number of elements. Each takes a byte at least, so a lie can't cause a large allocation. */
     int count() {
         long count = unsigned();
-        return checkBelow(count, bytes.length - at + 1);
+        return checkBelow(count, (int) Math.min(Integer.MAX_VALUE, bytes.length - at + afterWindow + 1));
     }
 
     public byte[] bytes() {
         int length = count();
-        at += length;
-        return Arrays.copyOfRange(bytes, at - length, at);
+        int start = take(length);
+        return Arrays.copyOfRange(bytes, start, start + length);
     }
 
     /** As {@link #bytes}, but leaves them where they are. */
     SharedBytes slice() {
         int length = count();
-        return new SharedBytes(bytes, take(length), length, null);
+        int start = take(length);
+        return new SharedBytes(bytes, start, length, null);
     }
 
     void expectEnd() {
-        if (at != bytes.length) {
+        if (at != bytes.length || afterWindow > 0) {
             throw malformed("bytes follow the end of the message");
         }
     }
 
     MalformedException malformed(String problem) {
-        return new MalformedException(problem + ", at byte " + at + " of " + bytes.length);
+        return new MalformedException(
+                problem + ", at byte " + (beforeWindow + at) + " of " + (beforeWindow + bytes.length + afterWindow));
     }
 
     /** Says whether so many words are copied as they lie in memory. */
@@ -114,10 +140,30 @@ public final class ByteSource {
     /** Moves past {@code count} bytes, and returns where they start. */
     int take(int count) {
         if (count < 0 || count > bytes.length - at) {
-            throw malformed("the message is cut short");
+            slideWindow(count);
         }
         at += count;
         return at - count;
+    }
+
+    /** Makes the window hold the next {@code count} bytes, unless there are too few. */
+    private void slideWindow(int count) {
+        int lacking = count - (bytes.length - at);
+        if (count < 0 || lacking > afterWindow) {
+            throw malformed("the message is cut short");
+        }
+        int dropped = Math.max(0, at - MOST_SEEK_BYTES);
+        int more = (int) Math.min(afterWindow, Math.max(lacking, WINDOW_BYTES));
+        int kept = bytes.length - dropped;
+        bytes = Arrays.copyOfRange(bytes, dropped, bytes.length + more);
+        at -= dropped;
+        beforeWindow += dropped;
+        afterWindow -= more;
+        try {
+            new DataInputStream(stream).readFully(bytes, kept, more);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private int checkBelow(long value, int limit) {

@@ -2,6 +2,10 @@ package idem.engine.wire;
 
 import idem.engine.ports.SharedBytes;
 import idem.verifier.stored.Tag;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,6 +63,17 @@ public final class RecordCodec<T> {
         return out.toArray();
     }
 
+    /** Writes the same bytes, and never holds many of them. */
+    public void encode(T value, OutputStream stream) throws IOException {
+        try {
+            ByteSink out = new ByteSink(stream);
+            shape.write(value, out, 0);
+            out.flush();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
     /** An encoding that is its {@code head}, and then any {@code rest}. */
     public record Parts(byte[] head, @Nullable SharedBytes rest) {}
 
@@ -76,7 +91,19 @@ public final class RecordCodec<T> {
      * @throws MalformedException if they aren't exactly one value, or a record's constructor refuses them
      */
     public T decode(byte[] bytes) {
-        ByteSource in = new ByteSource(bytes);
+        return decode(new ByteSource(bytes));
+    }
+
+    /** Does the same for the next {@code length} bytes of a stream, and never holds many of them. */
+    public T decode(InputStream stream, long length) throws IOException {
+        try {
+            return decode(new ByteSource(stream, length));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private T decode(ByteSource in) {
         Object value = shape.read(in, 0);
         in.expectEnd();
         return type.cast(value);

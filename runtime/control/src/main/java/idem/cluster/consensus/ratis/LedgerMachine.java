@@ -123,9 +123,8 @@ final class LedgerMachine extends BaseStateMachine {
             throw unread;
         }
         if (latest != null) {
-            byte[] content = SealedFile.read(latest.getFile().getPath());
-            ledger = LEDGERS.decode(content);
-            snapshotBytes = content.length;
+            ledger = SealedFile.read(latest.getFile().getPath(), LEDGERS);
+            snapshotBytes = latest.getFile().getFileSize();
             setLastAppliedTermIndex(latest.getTermIndex());
         }
         getLifeCycle().transition(LifeCycle.State.STARTING);
@@ -165,15 +164,15 @@ final class LedgerMachine extends BaseStateMachine {
         if (applied.getIndex() < nextTryIndex) {
             return RaftLog.INVALID_LOG_INDEX;
         }
-        byte[] content = LEDGERS.encode(ledger);
-        bytesUntilSnapshot = Math.max(LEAST_BYTES_PER_SNAPSHOT, content.length);
-        if (file.getParentFile().getUsableSpace() < content.length + Math.min(content.length, MOST_SPARED_BYTES)) {
+        long bytes = SealedFile.sizeOf(LEDGERS, ledger);
+        bytesUntilSnapshot = Math.max(LEAST_BYTES_PER_SNAPSHOT, bytes);
+        if (file.getParentFile().getUsableSpace() < bytes + Math.min(bytes, MOST_SPARED_BYTES)) {
             nextTryIndex = applied.getIndex() + ENTRIES_BETWEEN_TRIES;
             LOG.warn("there is no room for {}, so the log goes on growing; delete runs, or free some space", file);
             return RaftLog.INVALID_LOG_INDEX;
         }
-        SealedFile.write(file.toPath(), content);
-        snapshotBytes = content.length;
+        SealedFile.write(file.toPath(), LEDGERS, ledger);
+        snapshotBytes = bytes;
         MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
         MD5FileUtil.saveMD5File(file, digest);
         snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));

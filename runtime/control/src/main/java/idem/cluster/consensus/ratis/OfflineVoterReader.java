@@ -207,7 +207,7 @@ public record OfflineVoterReader(
 
         boolean startFrom(Path snapshot, long lastIndex) {
             try {
-                ledger = LedgerMachine.LEDGERS.decode(SealedFile.read(snapshot));
+                ledger = SealedFile.read(snapshot, LedgerMachine.LEDGERS);
                 atSnapshot = ledger;
                 committed = ledger.deletions().tombstones();
                 nextIndex = lastIndex + 1;
