@@ -132,9 +132,13 @@ public sealed interface Entry {
         }
     }
 
-    /** Does the same for many small runs, in their order. */
+    /**
+     * Does the same for many small runs, in their order.
+     *
+     * @param renews whether the retention rule counts afresh for the runs that this changes, as it did not before format 15
+     */
     @Tag(20)
-    record RestoreAll(@Tag(1) List<Restore> parts) implements Entry {}
+    record RestoreAll(@Tag(1) List<Restore> parts, @Tag(2) boolean renews) implements Entry {}
 
     /** Has some of a run's results name other copies of the same bytes, since those that they name are lost. */
     @Tag(61)

@@ -91,9 +91,11 @@ public record Ledger(
             case Entry.MoveAll all -> move(all.moves());
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip -> with(roster).numberingFrom(Math.max(lastRun, skip.lastRun()));
-            case Entry.Restore restore -> apply(new Entry.RestoreAll(List.of(restore)));
-            case Entry.RestoreAll all ->
-                withNothingArchived().restoreAll(all.parts()).showingHolds();
+            case Entry.Restore restore -> apply(new Entry.RestoreAll(List.of(restore), false));
+            case Entry.RestoreAll all -> {
+                Ledger restored = withNothingArchived().restoreAll(all.parts());
+                yield (all.renews() ? restored.renewingChangesSince(this) : restored).showingHolds();
+            }
             case Entry.Mend mend ->
                 runWithIdentity(mend.identity())
                         .map(run -> with(run.after(mend)))
@@ -406,6 +408,12 @@ public record Ledger(
             next = next.restore(part);
         }
         return with(roster).holding(next.table()).numberingFrom(next.lastRun);
+    }
+
+    /** A run that starts again, or gains results or an end, may stop before the rule next looks, since a recovery suspends that. */
+    private Ledger renewingChangesSince(Ledger before) {
+        Deletions next = deletions.under(deletions.rule().renewing(table().changedSince(before.table())));
+        return new Ledger(version, generation, lastRun, roster, runs, moved, pieces, next, commands);
     }
 
     private Ledger numberingFrom(long last) {

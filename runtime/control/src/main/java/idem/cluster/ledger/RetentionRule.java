@@ -74,6 +74,13 @@ public record RetentionRule(
         return new RetentionRule(keepMs, nowMs, stamps, awaitsArchive, archived, reportsAreChecked);
     }
 
+    /** Forgets when some runs stopped, so that their time begins at its next look. */
+    RetentionRule renewing(List<RunRecord> runs) {
+        Map<Long, Long> stamps = new TreeMap<>(stoppedAtMs);
+        runs.forEach(run -> stamps.remove(run.id()));
+        return new RetentionRule(keepMs, clockMs, stamps, awaitsArchive, archived, reportsAreChecked);
+    }
+
     boolean hasExpired(RunRecord run) {
         boolean isSpared = awaitsArchive && !run.isTwin() && !archived.contains(run.id());
         return isOn() && !isSpared && clockMs - stoppedAtMs.getOrDefault(run.id(), clockMs) >= keepMs;

@@ -22,7 +22,9 @@ public record QueueReason(Kind kind, long figure) {
         /** So many are running, which is the most that may. */
         LIMIT,
         /** The run with this number was stopped for lack of memory, and is being tried alone. */
-        PROBATION
+        PROBATION,
+        /** The cluster's runs take too much of the leader's heap for another to begin. */
+        KEPT_RUNS
     }
 
     /** Says whether the wait will soon end, or show another reason, though no run ends. */

@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeletionsTest {
     private static final long NONCE = 5;
@@ -50,6 +52,24 @@ class DeletionsTest {
         assertThat(identities()).containsExactly("run");
 
         apply(new Entry.Age(109, 110));
+        assertThat(identities()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRunToWhichARecoveryAddsIsKeptForTheWholeTimeFromThen(boolean isOfThisFormat) {
+        var cutShort = new RunListing(1, "run", null, null, List.of(), List.of());
+        var other = new RunListing(2, "other", null, null, List.of(), List.of());
+        apply(new Entry.Restore(cutShort), new Entry.Restore(other), new Entry.Retain(100, false));
+        apply(new Entry.Age(0, 10), new Entry.Age(10, 90));
+
+        RunListing ended = cutShort.withStop(new RunListing.Stop(Phase.FINISHED, null, "", 0));
+        apply(new Entry.RestoreAll(List.of(new Entry.Restore(ended)), isOfThisFormat));
+        apply(new Entry.Age(90, 100), new Entry.Age(100, 199));
+
+        // An earlier format's log is replayed as it was written.
+        assertThat(identities()).isEqualTo(isOfThisFormat ? List.of("run") : List.of());
+        apply(new Entry.Age(199, 200));
         assertThat(identities()).isEmpty();
     }
 

@@ -34,6 +34,19 @@ class LedgerLimitTest {
                 .isPresent();
     }
 
+    @Test
+    void queuedRunsBeginAndResultsAreSavedUpToHigherLimits() {
+        limit.follow(Ledger.EMPTY.apply(stopped("run", 7_000)), 0);
+        assertThat(limit.letsRunsBegin()).isTrue();
+
+        limit.follow(Ledger.EMPTY.apply(stopped("run", 9_000)), 1_000);
+        assertThat(limit.letsRunsBegin()).isFalse();
+        assertThat(limit.objectionToSaving()).isEmpty();
+
+        limit.follow(Ledger.EMPTY.apply(stopped("run", 11_000)), 2_000);
+        assertThat(limit.objectionToSaving()).isPresent();
+    }
+
     private static Entry stopped(String identity, int results) {
         List<SavedResult> saved = IntStream.range(0, results)
                 .mapToObj(n -> new SavedResult("r" + n, new BlobRef(identity + n, n, List.of())))

@@ -1,5 +1,6 @@
 package idem.cli.report;
 
+import idem.cluster.ledger.LedgerLimit;
 import idem.cluster.protocol.QueueReason;
 import idem.cluster.protocol.RunStatus;
 
@@ -20,6 +21,8 @@ final class QueueWords {
             case MEASURING -> "it waits until the nodes have shown how much room the running runs leave";
             case RECOVERY -> "it waits until the running runs have recovered from the loss of a node";
             case LIMIT -> "it waits for one of " + otherRuns(figure) + " to end, since no more may run at once";
+            case KEPT_RUNS ->
+                "it waits since the cluster's runs take two fifths of the leader's heap; " + LedgerLimit.ADVICE;
             case PROBATION ->
                 figure == run.id()
                         ? "it was stopped for lack of memory, and waits for the others to leave, to be tried alone"

@@ -5,6 +5,7 @@ import idem.cluster.leader.Term;
 import idem.cluster.leader.queue.NeedHistory.Likeness;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.LedgerLimit;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.QueueTicket.Terms;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -59,6 +61,7 @@ public final class RunQueue {
     private final AwakeClock clock;
     private final Supplier<Ratings> ratings;
     private final LoadPoller poller;
+    private final LedgerLimit limit = new LedgerLimit(Runtime.getRuntime().maxMemory());
     private final NeedHistory history = new NeedHistory();
     private final FairTurns turns = new FairTurns();
     private final Shares sharing = new Shares();
@@ -89,6 +92,7 @@ public final class RunQueue {
     public Map<Long, RunShare> review(Ledger ledger, List<Address> voters) {
         follow(ledger);
         long nowMs = clock.millis();
+        limit.follow(ledger, nowMs);
         if (nowMs >= dueMs) {
             dueMs = nowMs + Math.max(DECIDE_EVERY_MS, live.size() / NODES_PER_MS);
             isDecided = false;
@@ -105,6 +109,11 @@ public final class RunQueue {
                     claims.stream().filter(run -> !run.isQueued()).toList(), this::watched, live, usable, nowMs);
         }
         return shares;
+    }
+
+    /** May be called from any thread. */
+    public LedgerLimit limit() {
+        return limit;
     }
 
     /** Acts on the last {@link #review}. */
@@ -224,8 +233,13 @@ public final class RunQueue {
                 poller.load(),
                 poller.roughLoad(),
                 isRecovering);
-        Scheduler.Plan plan = Scheduler.plan(claims, room);
-        reasons = plan.reasons();
+        Predicate<Claim> isHeldBack = run -> run.isQueued() && run.ticket().attempt() == 0 && !limit.letsRunsBegin();
+        Scheduler.Plan plan =
+                Scheduler.plan(claims.stream().filter(isHeldBack.negate()).toList(), room);
+        reasons = new HashMap<>(plan.reasons());
+        claims.stream()
+                .filter(isHeldBack)
+                .forEach(run -> reasons.put(run.id(), new QueueReason(QueueReason.Kind.KEPT_RUNS, 0)));
         List<QueueTicket.Change> changes = new ArrayList<>(suspensions.review(
                 claims,
                 plan.leaving(),

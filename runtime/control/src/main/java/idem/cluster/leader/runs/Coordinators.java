@@ -300,7 +300,9 @@ public final class Coordinators {
                             "the count of a run's progress", () -> progress.put(run.id(), coordinator.progress()));
                     note(
                             run.id(),
-                            pool.waitForShrinking()
+                            queue.limit()
+                                    .objectionToSaving()
+                                    .or(pool::waitForShrinking)
                                     .or(() -> blocked.map(blockedReason -> describe(blockedReason, ledger.roster())))
                                     .or(() -> rejectedBlobs.explain(run.id(), ledger.roster()))
                                     .or(() -> unconfirmed)
@@ -543,6 +545,11 @@ public final class Coordinators {
     }
 
     private CompletableFuture<?> propose(long run, RunCommand command, @Nullable Confirmation confirmation) {
+        Optional<String> objection = queue.limit().objectionToSaving();
+        if (objection.isPresent() && (command instanceof RunCommand.Save || command instanceof RunCommand.Keep)) {
+            // The shard offers them again.
+            return CompletableFuture.failedFuture(new IllegalStateException(objection.get()));
+        }
         if (confirmation == null || !(command instanceof RunCommand.Save save)) {
             return advance(run, command);
         }

@@ -14,7 +14,6 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Keys;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.LedgerLimit;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
@@ -56,7 +55,6 @@ public final class RunHandler {
     private final ReplicationCheck replicationCheck;
     private final SaveConfirmer confirmations;
     private final PlanCheck planCheck;
-    private final LedgerLimit limit = new LedgerLimit(Runtime.getRuntime().maxMemory());
     private final RecordingTimes recordings = new RecordingTimes();
     private final BlobTracker tracker;
     private final FirstWirings firstWirings;
@@ -109,7 +107,7 @@ public final class RunHandler {
             return confirm(submit, CompletableFuture.completedFuture(term.ledger()));
         }
         Optional<String> objection = Twins.objectionTo(submit.origin(), term.ledger())
-                .or(() -> limit.objectionTo(submit.origin(), term.ledger()));
+                .or(() -> queue.limit().objectionTo(submit.origin(), term.ledger()));
         if (objection.isPresent()) {
             return CompletableFuture.completedFuture(new Reply.Refused(objection.get()));
         }

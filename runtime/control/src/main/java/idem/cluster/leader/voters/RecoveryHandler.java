@@ -320,7 +320,7 @@ public final class RecoveryHandler {
                                                         .count()
                                                 == 0
                                 ? CompletableFuture.completedFuture(new Reply.Done())
-                                : commit(new Entry.RestoreAll(lacked)),
+                                : commit(new Entry.RestoreAll(lacked, true)),
                         term.loop());
     }
 
