@@ -97,11 +97,27 @@ On the fourth fleet the client was stopped at 83 s, with 241 of the 402 results,
 We infer that a few overloaded machines set the pace, since the trace's longest waits then are mostly for single machines' cores, and the first plan of voluntary moves, at 67.7 s, expected to gain 50%. No such move was made during the replay.
 The leader also rated a node slow 13 times before the next result, although no machine had been made sick.
 
+## What the logs showed on a second reading
+
+| what was left | cause | now |
+| --- | --- | --- |
+| The election waited for the slowest voter. | It had touched its heap for 7.7 s, and the others theirs for 4.3 s. | [Such voters no longer do](bugs/voters-touch-their-heaps-while-all-wait.md). |
+| `status` was held back during the joins. | The roll call must hear from every server first, so that stays. The leader's repair resumed at about 31 s, which shows that the roll call had ended. We infer that the last 3 s went on the command's own questions to 499 nodes. | It should come as much sooner as the election does. |
+| 63 machines started late. | They were sent a view that they could not use. | [One whole view goes to all](bugs/restarted-hosts-get-a-view-they-cannot-use.md). |
+| Six sound machines lost their shards. | Their judges had warned of them. | [The run waits for the verdict](bugs/wrong-guesses-move-shards.md). |
+| The replay took three times as long. | **Our guess of bad placement was wrong:** 3,676 of the 3,778 shards went back to their machines. But hypervisors now took 35 to 47% from several owners that had lost 2 to 4% before the cut, and the run waits for its slowest. | It is unchanged. No voluntary move is made while results wait for a replay. |
+
 ## Left
 
-- **`status` is 4.6 s late.** The joins alone ended after the target. By arithmetic, it would just be met without the 5 s for which the election seems to have waited for the slowest voter, and otherwise `status` must be answered during the joins.
-- **Results are 16.4 s late, and no one step would mend that.** The replay began at 43 s, so even at its first pace it would have ended at 49. That pace would gain 12 s, and shards that all start with the first view about 3. The rest must come from the 35 s before the entry.
-- The late start on 63 machines has no known cause.
-- This build's run was not followed to its end, so its bytes after a power cut are unchecked at this size.
+- **None of that has been timed on a fleet.** By arithmetic the election comes about 7 s sooner, and `status` at about 27 s, which would meet its target.
+- **Results would still be late.** The first two fixes should bring them from 61 s to about 50, and to 38 only if the replay keeps its first pace.
+- That run was not followed to its end, so its bytes after a power cut are unchecked at this size.
+
+## Leads that are no bugs
+
+| lead | why |
+| --- | --- |
+| A short run waited 100 s behind one that waited for memory, beside a run that waited for a restarting node. | By reading, the heaps were too full for a trial, which a program of unknown need gets only below 67%. The queue then keeps its order, or a large run would never get its turn. It was not staged. |
+| A majority of full voters stops all saves, and the loss of one of two zones may need a recovery. | A result is saved only on a majority's disks. No rule can save on a minority and keep that promise. |
 
 [A later page](a-cold-leader.md) has the causes of the staged figures, and what stands in the way there.

@@ -56,6 +56,24 @@ The leader's time is that of its process without the compilers' threads, over th
 
 The changes were measured only together, and never on a hundred nodes. `IndexExchangeTest` shows that a small run's exchange has about the same bytes beside 10,000 runs as beside 10.
 
+## Real runs
+
+`bench/kept-runs` later made 10,000 real runs of `hello` on three nodes with heaps of 400 MiB. It had four or five cores of a machine whose load was 100 to 200, so compare only figures in one row. Each is from one cluster.
+
+| case | beside 10 runs | beside 10,000 | target |
+| --- | --- | --- | --- |
+| The leader's time for a small run, in three rounds of 40 | 80 to 86 ms | 141 to 177 ms | 1.5 times |
+| The same, with [the cache's sums mended](bugs/kept-runs-keep-a-core-of-every-node-busy.md), on a busier machine | 112 to 166 ms | 112 to 129 ms | 1.5 times |
+| That run, from its submission to its end | 231 to 315 ms | 214 to 251 ms | |
+| The whole `status` | 1.7 s | 3.0 s | |
+| `recover --destroyed` | 6.3 s | 25.7 and 27.7 s | a few seconds |
+| The same, once it [commits no run again](bugs/recovery-after-a-power-cut-commits-every-kept-run-again.md) | | 28.4 s, and 21.1 s with heaps of 1,500 MiB | |
+
+**The recovery misses its target.** Samples of the command's stack put 16 of the 28 s in the two readings of the disks, by nodes that had just started. On 400 MiB each reading goes over all the files four times, since the index's size decides its parts.
+About 7 s are the comparison with the ledger and the report. The second reading follows the fence, and the first decides whether to go on, so neither can simply go.
+
+The testers' scripts for the other rows passed on that day's build. A hundred publishers caused no election and 7 MiB of log. No node left for a hold or a deletion beside 1.2 million results, and none restarted beside 640,000 on heaps of 192 MiB.
+
 ## What still grows
 - A deletion passes over every run's blobs in the ledger, and rewrites each index. The manual promises that a record goes within seconds, so it is not put off. The retention rule deletes at most a hundred times in a period.
 - `LeaderHistory` has 16 bytes for each election. Pruning it would make a disk that has long been away look like one of another history, which halts the group. A thousand elections are 16 kB, in votes and joins alone.

@@ -18,9 +18,6 @@ The others of this kind have been fixed, and have their pages. These are neither
 
 | where | lead |
 | --- | --- |
-| Full disks | A voter can't take a snapshot that is larger than its free room, and is offered one again and again. |
-| The queue | A short run waited 100 s behind one that waited for a restarting node. |
-| A large cluster | With only voters in service, `status` does not say that it waits to shrink. With all the others drained, a run seemed to use those. |
 | `archive` | It lists every kept run's results each time, which was not timed beyond 400 runs. |
 | Clients | An interrupted wait may hang on a silent `--out` in S3. |
 
@@ -28,13 +25,10 @@ The others of this kind have been fixed, and have their pages. These are neither
 
 | where | lead |
 | --- | --- |
-| Guesses | A large run replaces silent owners at their judges' warning (`ChurnDetector.accusedAmong`). It seems to have guessed wrong for six machines after a power cut, and for two under faults, and is not shown to pay at that size. |
-| Advice | A node that was about to become a voter advised `idem cluster recover`, 2.6 s after a leader had been elected. |
 | Moves | One round began after the last result, and delayed the end. A drain takes other moves along without a price. Each change of owners puts a search off for 2 s, so losses that come faster may hold a drain up. |
 | Checkpoints | A round that a loss had stretched to 7 s earned a rest of 16 s. |
 | Placement | The catalogue, which is the root of the index's tree, ran on the third slowest machine. |
 | Slow nodes | A run without faults had 11 verdicts, all on machines that their hypervisors were stalling, and each costs a replay. |
-| `bench/machines/table` | It divides by zero for a run that a power cut has interrupted. |
 
 ## Tests that became looser
 

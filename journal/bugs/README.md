@@ -247,6 +247,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [leader-whose-syncs-hang-stays](leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
 - [lease-from-before-the-first-mark-is-dropped](lease-from-before-the-first-mark-is-dropped.md): A lease from just before a disk's first mark did not count.
 - [lease-opens-a-seat-of-another-history](lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
+- [ledger-within-its-limit-stops-the-cluster](ledger-within-its-limit-stops-the-cluster.md): A snapshot of a ledger within its limit ran every voter out of memory.
 - [leftovers-of-killed-commands](leftovers-of-killed-commands.md): Killed commands leave a folder or addresses behind.
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
@@ -394,6 +395,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [queued-arrays-take-twice-their-size](queued-arrays-take-twice-their-size.md): Queued arrays took twice their size, and spills hid that.
+- [queued-sweep-fills-the-ledger-for-good](queued-sweep-fills-the-ledger-for-good.md): A sweep that had been accepted filled the ledger, and the cluster stayed down.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
 - [reader-can-alter-the-witness](reader-can-alter-the-witness.md): A reader could forge a release or a cancel in the witness.
 - [reader-suspends-deletions](reader-suspends-deletions.md): Any reader can suspend deletions.
@@ -473,6 +475,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-misleads-other-shards](replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
 - [replays-wait-for-the-slowest](replays-wait-for-the-slowest.md): A recovered shard's results wait for the slowest replay.
+- [rule-deletes-a-restarted-run-early](rule-deletes-a-restarted-run-early.md): The retention rule deleted a run early, if a recovery had started it again.
 - [run-waits-for-a-lost-checkpoint](run-waits-for-a-lost-checkpoint.md): A run waited for a checkpoint that it could compute again.
 - [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
