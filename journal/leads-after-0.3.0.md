@@ -25,8 +25,7 @@ The others of this kind have been fixed, and have their pages. These are neither
 
 | where | lead |
 | --- | --- |
-| Moves | One round began after the last result, and delayed the end. A drain takes other moves along without a price. Each change of owners puts a search off for 2 s, so losses that come faster may hold a drain up. |
-| Checkpoints | A round that a loss had stretched to 7 s earned a rest of 16 s. |
+| Moves | A round can still begin between the last result and the last host's word that it is idle. A large run with hubs makes no round during a replay, which after a power cut left shards for 18 s on machines that had become slow. |
 | Placement | The catalogue, which is the root of the index's tree, ran on the third slowest machine. |
 | Slow nodes | A run without faults had 11 verdicts, all on machines that their hypervisors were stalling, and each costs a replay. |
 

@@ -311,6 +311,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [no-build-verifies-results-saved-before-an-upgrade](no-build-verifies-results-saved-before-an-upgrade.md): No build verified the results that a run had saved before an upgrade.
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
+- [node-with-a-slow-link-keeps-its-shards](node-with-a-slow-link-keeps-its-shards.md): A node with a slow link keeps its shards.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
 - [nothing-bounds-the-ledger](nothing-bounds-the-ledger.md): Nothing bounded the ledger.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
@@ -477,6 +478,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replays-wait-for-the-slowest](replays-wait-for-the-slowest.md): A recovered shard's results wait for the slowest replay.
 - [rule-deletes-a-restarted-run-early](rule-deletes-a-restarted-run-early.md): The retention rule deleted a run early, if a recovery had started it again.
 - [run-waits-for-a-lost-checkpoint](run-waits-for-a-lost-checkpoint.md): A run waited for a checkpoint that it could compute again.
+- [losses-hold-up-a-drain](losses-hold-up-a-drain.md): Losses held up a drain, and two smaller faults of timing.
+- [new-group-replays-from-the-start](new-group-replays-from-the-start.md): A new control group starts its runs from their beginnings.
+- [twin-starts-afresh-for-a-shared-chunk](twin-starts-afresh-for-a-shared-chunk.md): A twin started afresh for a chunk that two of its results shared.
 - [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [replicas-restart-in-an-election](replicas-restart-in-an-election.md): Replicas started again in the middle of an election.
