@@ -14,11 +14,19 @@ The others of this kind have been fixed, and have their pages. These are neither
 | `verify` | With `--allow-incomplete`, tapes are not compared with the reference. | The verdict is "incomplete", and counts only results. Tapes serve only an audit in parts, which refuses a record that has no receipt. |
 | Holds | If copies of the folders run elsewhere and take a hold, originals that restart with no reboot don't know of it. | The originals hold just what they would if no copy had been made. That is [`restored-cluster-serves-a-new-client`](bugs/restored-cluster-serves-a-new-client.md), and an archive ends it. |
 
+Two more come from reading, and have been neither tried nor fixed. Both need a retention rule.
+
+- After a start from cold, `cluster set --archive` and then `idem archive` end the doubt about earlier holds (`Deletions.after`), though that archive knows none of them.
+- A run that is disputed while `idem archive` is under way may still be reported as whole, since `ClusterStatus.doubtAboutResults` ignores its error.
+
 ## Waits, memory and disk
 
 | where | lead |
 | --- | --- |
 | `archive` | It lists every kept run's results each time, which was not timed beyond 400 runs. |
+| `recover` | `Survivors.find` keeps every node's whole listing, so its heap grows with nodes times results. 24 nodes and 50,000 results fitted 768 MiB. |
+| The leader | With an archive and 1,200 kept runs, a small run cost it 0.44 s of CPU against 0.20 s without, in one noisy try. The witness asks for all runs (`needsAllRuns`). |
+| Clients | `ClientMemory` stops at the first old file that it can't delete, so they may pile up in a shared, sticky cluster folder. |
 | Clients | An interrupted wait may hang on a silent `--out` in S3. |
 
 ## From the runs on 499 machines

@@ -401,6 +401,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [reader-can-alter-the-witness](reader-can-alter-the-witness.md): A reader could forge a release or a cancel in the witness.
 - [reader-suspends-deletions](reader-suspends-deletions.md): Any reader can suspend deletions.
 - [readers-download-fails-without-a-leader](readers-download-fails-without-a-leader.md): A reader's download went on after an outage, and still failed for a few results.
+- [ready-through-a-dead-contact](ready-through-a-dead-contact.md): a node of a large cluster could get no work, if its contact died just after the join
 - [records-are-written-without-their-accessors](records-are-written-without-their-accessors.md): Records were written without their accessors.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.

@@ -162,12 +162,14 @@ final class Joiner {
 
     /**
      * One of a crowd goes through its contact, and any other node directly. Some tries go otherwise, in case a link is broken. A crowd's do so
-     * seldom, since a leader that is only busy would have to shake hands with all.
+     * seldom, since a leader that is only busy would have to shake hands with all. If that fails too, the contact may be gone, so others take turns with it.
      */
     private Optional<Address> goBetween(Address self, Leader leader, int tries) {
         Optional<Address> contact = search.contact().filter(node -> !node.equals(leader.address()));
         if (contact.isPresent()) {
-            return contact.filter(_ -> tries % TRIES_PER_DIRECT_ONE != 0);
+            return tries > TRIES_PER_DIRECT_ONE && tries % 2 == 1
+                    ? search.goBetween(self, leader.address())
+                    : contact.filter(_ -> tries % TRIES_PER_DIRECT_ONE != 0);
         }
         return tries % 2 == 1 ? Optional.empty() : search.goBetween(self, leader.address());
     }

@@ -56,6 +56,28 @@ class JoinerTest {
         assertThat(called).hasSize(1);
     }
 
+    @Test
+    void oneOfACrowdSaysThatItIsReadyThoughNeitherItsContactNorTheLeaderHears() throws IOException {
+        Set<Address> deaf = ConcurrentHashMap.newKeySet();
+        var anotherIsAsked = new CompletableFuture<Void>();
+        Seeker seeker = seek(100, _ -> {
+            if (!accepted.isDone()) {
+                return CompletableFuture.completedFuture(ADMISSION);
+            }
+            if (!deaf.containsAll(called)) {
+                anotherIsAsked.complete(null);
+            }
+            return CompletableFuture.completedFuture(new Reply.Redirect(null));
+        });
+        assertThat(accepted).succeedsWithin(Duration.ofMinutes(1));
+        deaf.addAll(called);
+        deaf.add(seeker.leader.address());
+
+        seeker.loop.execute(() -> seeker.joiner.tellReady(seeker.leader, new Request.Ready(seeker.who)));
+
+        assertThat(anotherIsAsked).succeedsWithin(Duration.ofMinutes(2));
+    }
+
     @AfterEach
     void close() throws Exception {
         for (AutoCloseable part : opened.reversed()) {
@@ -63,7 +85,9 @@ class JoinerTest {
         }
     }
 
-    private void seek(int nodes, Function<Request, CompletableFuture<Reply>> onApplication) throws IOException {
+    private record Seeker(NodeIdentity who, Joiner joiner, ThreadLoop loop, Leader leader) {}
+
+    private Seeker seek(int nodes, Function<Request, CompletableFuture<Reply>> onApplication) throws IOException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(nodes));
         var leader = new Leader(1, config.founders().getFirst());
         for (Address voter : config.founders().subList(0, 5)) {
@@ -80,13 +104,11 @@ class JoinerTest {
         ThreadLoop loop = ThreadLoop.named("membership");
         opened.add(loop);
         var search = new LeaderSearch(config, calls, new Directory(_ -> new CompletableFuture<>()), loop);
-        var joiner = new Joiner(
-                calls,
-                search,
-                loop,
-                new Applicant(self, nodes),
-                (to, join) -> calls.send(to, join, Joiner.LONGEST_WAIT));
+        var applicant = new Applicant(self, nodes);
+        var joiner =
+                new Joiner(calls, search, loop, applicant, (to, join) -> calls.send(to, join, Joiner.LONGEST_WAIT));
         loop.execute(joiner::seek);
+        return new Seeker(applicant.application().who(), joiner, loop, leader);
     }
 
     private Transport listen(ClusterConfig config, Address address) throws IOException {
