@@ -23,11 +23,9 @@ Two more come from reading, and have been neither tried nor fixed. Both need a r
 
 | where | lead |
 | --- | --- |
-| `archive` | It lists every kept run's results each time, which was not timed beyond 400 runs. |
 | `recover` | `Survivors.find` keeps every node's whole listing, so its heap grows with nodes times results. 24 nodes and 50,000 results fitted 768 MiB. |
 | The leader | With an archive and 1,200 kept runs, a small run cost it 0.44 s of CPU against 0.20 s without, in one noisy try. The witness asks for all runs (`needsAllRuns`). |
 | Clients | `ClientMemory` stops at the first old file that it can't delete, so they may pile up in a shared, sticky cluster folder. |
-| Clients | An interrupted wait may hang on a silent `--out` in S3. |
 
 ## From the runs on 499 machines
 
