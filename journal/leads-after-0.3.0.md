@@ -14,24 +14,26 @@ The others of this kind have been fixed, and have their pages. These are neither
 | `verify` | With `--allow-incomplete`, tapes are not compared with the reference. | The verdict is "incomplete", and counts only results. Tapes serve only an audit in parts, which refuses a record that has no receipt. |
 | Holds | If copies of the folders run elsewhere and take a hold, originals that restart with no reboot don't know of it. | The originals hold just what they would if no copy had been made. That is [`restored-cluster-serves-a-new-client`](bugs/restored-cluster-serves-a-new-client.md), and an archive ends it. |
 
+Two more come from reading, and have been neither tried nor fixed. Both need a retention rule.
+
+- After a start from cold, `cluster set --archive` and then `idem archive` end the doubt about earlier holds (`Deletions.after`), though that archive knows none of them.
+- A run that is disputed while `idem archive` is under way may still be reported as whole, since `ClusterStatus.doubtAboutResults` ignores its error.
+
 ## Waits, memory and disk
 
 | where | lead |
 | --- | --- |
-| Full disks | A voter can't take a snapshot that is larger than its free room, and is offered one again and again. |
-| The queue | A short run waited 100 s behind one that waited for a restarting node. |
-| A large cluster | With only voters in service, `status` does not say that it waits to shrink. With all the others drained, a run seemed to use those. |
+| `recover` | `Survivors.find` keeps every node's whole listing, so its heap grows with nodes times results. 24 nodes and 50,000 results fitted 768 MiB. |
+| The leader | With an archive and 1,200 kept runs, a small run cost it 0.44 s of CPU against 0.20 s without, in one noisy try. The witness asks for all runs (`needsAllRuns`). |
+| Clients | `ClientMemory` stops at the first old file that it can't delete, so they may pile up in a shared, sticky cluster folder. |
 
 ## From the runs on 499 machines
 
 | where | lead |
 | --- | --- |
-| Guesses | A large run replaces silent owners at their judges' warning (`ChurnDetector.accusedAmong`). It seems to have guessed wrong for six machines after a power cut, and for two under faults, and is not shown to pay at that size. |
-| Advice | A node that was about to become a voter advised `idem cluster recover`, 2.6 s after a leader had been elected. |
 | Moves | A round can still begin between the last result and the last host's word that it is idle. A large run with hubs makes no round during a replay, which after a power cut left shards for 18 s on machines that had become slow. |
 | Placement | The catalogue, which is the root of the index's tree, ran on the third slowest machine. |
 | Slow nodes | A run without faults had 11 verdicts, all on machines that their hypervisors were stalling, and each costs a replay. |
-| `bench/machines/table` | It divides by zero for a run that a power cut has interrupted. |
 
 ## Tests that became looser
 
