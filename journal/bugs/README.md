@@ -469,6 +469,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [removed-disk-keeps-the-cluster-stale](removed-disk-keeps-the-cluster-stale.md): After `remove --lost`, commands still asked for a recovery.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
 - [removed-node-returns-with-an-earlier-disk](removed-node-returns-with-an-earlier-disk.md): A removed node joined again with an earlier disk.
+- [rekey-drops-the-cancels-of-deleted-runs](rekey-drops-the-cancels-of-deleted-runs.md): A rekey drops the witness's cancels of deleted runs.
 - [removing-a-dead-node-fails-a-waiting-run](removing-a-dead-node-fails-a-waiting-run.md): Removing a dead node failed a waiting run that fitted the rest.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
 - [reopened-empty-replica-is-no-witness](reopened-empty-replica-is-no-witness.md): An empty replica that had been reopened was no witness after its node had joined.

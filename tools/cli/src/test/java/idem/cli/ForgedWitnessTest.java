@@ -131,6 +131,26 @@ class ForgedWitnessTest extends ArchivedClusterFixture {
     }
 
     @Test
+    @OpenBug(name = "recovery-forgets-holds-and-cancels", symptom = "the deleted run after the recovery")
+    void aNewKeyKeepsTheCancelOfARunThatHasBeenDeleted() throws IOException {
+        foundWithRoles();
+        idem(0, (Object[]) ENDLESS);
+        backUp();
+        start(0, 1, 2);
+        idem(0, "cancel", 1);
+        idem(0, "delete", 1);
+        stopNodes();
+        idem(0, "cluster", "rekey");
+        start(0, 1, 2);
+        idem(0, "status");
+        restore();
+
+        assertThat(idem(0, "cluster", "recover"))
+                .as("the deleted run after the recovery")
+                .contains("stencil: cancelled");
+    }
+
+    @Test
     void aCommandGoesOnIfItMayNotDeleteWhatIsOutdated() throws IOException {
         foundWithRoles();
         idem(0, "submit", "hello");
