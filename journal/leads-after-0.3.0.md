@@ -14,11 +14,6 @@ The others of this kind have been fixed, and have their pages. These are neither
 | `verify` | With `--allow-incomplete`, tapes are not compared with the reference. | The verdict is "incomplete", and counts only results. Tapes serve only an audit in parts, which refuses a record that has no receipt. |
 | Holds | If copies of the folders run elsewhere and take a hold, originals that restart with no reboot don't know of it. | The originals hold just what they would if no copy had been made. That is [`restored-cluster-serves-a-new-client`](bugs/restored-cluster-serves-a-new-client.md), and an archive ends it. |
 
-Two more come from reading, and have been neither tried nor fixed. Both need a retention rule.
-
-- After a start from cold, `cluster set --archive` and then `idem archive` end the doubt about earlier holds (`Deletions.after`), though that archive knows none of them.
-- A run that is disputed while `idem archive` is under way may still be reported as whole, since `ClusterStatus.doubtAboutResults` ignores its error.
-
 ## Waits, memory and disk
 
 | where | lead |

@@ -485,6 +485,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-misleads-other-shards](replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
 - [replays-wait-for-the-slowest](replays-wait-for-the-slowest.md): A recovered shard's results wait for the slowest replay.
+- [reports-that-let-the-rule-delete-too-much](reports-that-let-the-rule-delete-too-much.md): two reports of `idem archive` could let the retention rule delete what it should keep
 - [rule-deletes-a-restarted-run-early](rule-deletes-a-restarted-run-early.md): The retention rule deleted a run early, if a recovery had started it again.
 - [run-waits-for-a-lost-checkpoint](run-waits-for-a-lost-checkpoint.md): A run waited for a checkpoint that it could compute again.
 - [losses-hold-up-a-drain](losses-hold-up-a-drain.md): Losses held up a drain, and two smaller faults of timing.

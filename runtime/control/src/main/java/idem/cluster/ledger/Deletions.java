@@ -14,16 +14,19 @@ import org.jspecify.annotations.Nullable;
  *     {@link #NOT_SUSPENDED}. No run is deleted meanwhile, since that recovery may have lost a hold or a change of the rule.
  * @param doubtedUpTo if it is not 0, the suspension is only for a start from cold, which can't be told from a restore. It then only keeps the
  *     rule from the runs up to this number, since no hold on a later one can have been forgotten.
+ * @param archiveIsNewerThanDoubt whether the archive was set after that start, so that it may not know a forgotten hold either
  */
 public record Deletions(
         @Tag(1) Tombstones tombstones,
         @Tag(2) List<String> recent,
         @Tag(3) RetentionRule rule,
         @Tag(4) long suspension,
-        @Tag(5) long doubtedUpTo) {
+        @Tag(5) long doubtedUpTo,
+        @Tag(6) boolean archiveIsNewerThanDoubt) {
     public static final long NOT_SUSPENDED = 0;
 
-    public static final Deletions NONE = new Deletions(Tombstones.NONE, List.of(), RetentionRule.OFF, NOT_SUSPENDED, 0);
+    public static final Deletions NONE =
+            new Deletions(Tombstones.NONE, List.of(), RetentionRule.OFF, NOT_SUSPENDED, 0, false);
 
     /** Says what a suspension means, and how to end it. */
     public static final String WHILE_SUSPENDED =
@@ -78,13 +81,16 @@ public record Deletions(
     Deletions adding(Tombstones more, List<RunRecord> gone) {
         List<String> all = Stream.concat(recent.stream(), gone.stream().map(RunRecord::identity))
                 .toList();
+        Tombstones sum = tombstones.plus(more);
+        boolean changesArchive = !sum.safeguards().archive().equals(safeguards().archive());
         var next = new Deletions(
-                tombstones.plus(more),
+                sum,
                 List.copyOf(all.subList(Math.max(0, all.size() - MOST_RECENT), all.size())),
                 rule,
                 suspension,
-                doubtedUpTo);
-        return next.safeguards().archive().equals(safeguards().archive()) ? next : next.withNothingArchived();
+                doubtedUpTo,
+                archiveIsNewerThanDoubt || (changesArchive && doubtedUpTo > 0));
+        return changesArchive ? next.withNothingArchived() : next;
     }
 
     public Safeguards safeguards() {
@@ -98,7 +104,12 @@ public record Deletions(
 
     Deletions under(RetentionRule next) {
         return new Deletions(
-                tombstones, recent, safeguards().hasArchive() ? next.awaitingArchive() : next, suspension, doubtedUpTo);
+                tombstones,
+                recent,
+                safeguards().hasArchive() ? next.awaitingArchive() : next,
+                suspension,
+                doubtedUpTo,
+                archiveIsNewerThanDoubt);
     }
 
     /** Says whether the leader may move the rule's clock. What was reported before the cluster knew its archive may be in any other. */
@@ -112,17 +123,19 @@ public record Deletions(
     }
 
     Deletions suspendedAs(long next) {
-        return new Deletions(tombstones, recent, rule, next, 0);
+        return new Deletions(tombstones, recent, rule, next, 0, false);
     }
 
     Deletions afterColdStart(long next, long lastRun) {
-        return new Deletions(tombstones, recent, rule, next, areSuspended() ? 0 : lastRun);
+        return new Deletions(tombstones, recent, rule, next, areSuspended() ? 0 : lastRun, archiveIsNewerThanDoubt);
     }
 
     /** Whoever reports has compared the ledger with the archive, which knows every hold that a client was told of. */
     Deletions after(Entry.Archived report) {
         Deletions next = under(rule.after(report));
-        return doubtedUpTo > 0 && safeguards().hasArchive() ? next.suspendedAs(NOT_SUSPENDED) : next;
+        return doubtedUpTo > 0 && safeguards().hasArchive() && !archiveIsNewerThanDoubt
+                ? next.suspendedAs(NOT_SUSPENDED)
+                : next;
     }
 
     Deletions after(Entry.Retain change) {

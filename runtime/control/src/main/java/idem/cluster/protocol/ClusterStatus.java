@@ -145,6 +145,14 @@ public record ClusterStatus(
                 : Optional.empty();
     }
 
+    /** Says whether what an archive was given of a run is still all that there is to keep. A dispute may have changed only its error. */
+    public boolean hasNothingToAddTo(RunStatus archived) {
+        return doubtAboutResults(archived).isEmpty()
+                && runs.stream()
+                        .noneMatch(now -> now.identity().equals(archived.identity())
+                                && !now.error().equals(archived.error()));
+    }
+
     /** Lists the nodes as operators know them, which is without servers' attached workers. */
     public List<NodeRecord> nodes() {
         return processes.stream().filter(node -> !node.address().isAttached()).toList();

@@ -90,6 +90,18 @@ class DeletionsTest {
     }
 
     @Test
+    void anArchiveThatWasSetAfterAColdStartDoesNotEndItsDoubt() {
+        var archive = new Safeguards(Safeguards.Setting.of("/archive", 7), Safeguards.Setting.UNSET);
+        var report = new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 7);
+        submit("run", Phase.FINISHED);
+        apply(new Entry.Retain(1, false), new Entry.ColdStart(3), new Entry.Safeguard(archive, true, 1), report);
+        apply(new Entry.ColdStart(4), report, new Entry.Age(0, 10), new Entry.Age(10, 20));
+
+        assertThat(identities()).containsExactly("run");
+        assertThat(ledger.deletions().doubtedUpTo()).isEqualTo(1);
+    }
+
+    @Test
     void neitherARecoveryNorARepeatedSubmissionBringsARunBack() {
         submit("run", Phase.FINISHED);
         RunListing onAnOldDisk = ledger.runs().getFirst().listing();

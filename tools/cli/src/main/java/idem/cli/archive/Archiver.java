@@ -122,9 +122,8 @@ public record Archiver(
             ClusterStatus now = client.status();
             Map<String, Boolean> isWhole = new HashMap<>();
             failed.forEach(run -> isWhole.put(run.identity(), false));
-            archived.forEach(one -> isWhole.put(
-                    one.run().identity(),
-                    one.isWhole() && now.doubtAboutResults(one.run()).isEmpty()));
+            archived.forEach(
+                    one -> isWhole.put(one.run().identity(), one.isWhole() && now.hasNothingToAddTo(one.run())));
             if (setting.isSet() && !setting.isDisputed() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
                 // What is taken back goes first and alone, since a submitter's report of another's run is refused.
                 for (boolean whole : isSurelyOwn ? List.of(false, true) : List.of(false)) {
