@@ -29,6 +29,7 @@ The others of this kind have been fixed, and have their pages. These are neither
 | Guesses | A large run replaces silent owners at their judges' warning (`ChurnDetector.accusedAmong`). It seems to have guessed wrong for six machines after a power cut, and for two under faults, and is not shown to pay at that size. |
 | Advice | A node that was about to become a voter advised `idem cluster recover`, 2.6 s after a leader had been elected. |
 | Moves | A round can still begin between the last result and the last host's word that it is idle. A large run with hubs makes no round during a replay, which after a power cut left shards for 18 s on machines that had become slow. |
+| Shelved commits | By reading, one may be given up too soon, which costs only time: where saving trails computing, as in a confirmed run, or where the holders return after a long stretch with no commit. With full disks, nothing may commit until the run has passed it. `status` may go on naming a holder that has been removed. |
 | Placement | The catalogue, which is the root of the index's tree, ran on the third slowest machine. |
 | Slow nodes | A run without faults had 11 verdicts, all on machines that their hypervisors were stalling, and each costs a replay. |
 | `bench/machines/table` | It divides by zero for a run that a power cut has interrupted. |

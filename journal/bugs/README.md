@@ -483,6 +483,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [new-group-replays-from-the-start](new-group-replays-from-the-start.md): A new control group starts its runs from their beginnings.
 - [twin-starts-afresh-for-a-shared-chunk](twin-starts-afresh-for-a-shared-chunk.md): A twin started afresh for a chunk that two of its results shared.
 - [gate-stays-shut-behind-a-slow-twin](gate-stays-shut-behind-a-slow-twin.md): After a loss, a confirmed run's recovered objects saved nothing while its twin was behind.
+- [run-takes-turns-between-two-commits](run-takes-turns-between-two-commits.md): A run took turns between a commit and its fallback, and never computed.
 - [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [replicas-restart-in-an-election](replicas-restart-in-an-election.md): Replicas started again in the middle of an election.

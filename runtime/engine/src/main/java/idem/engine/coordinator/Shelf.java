@@ -32,6 +32,10 @@ final class Shelf {
     private long turnNs;
 
     private boolean doubtsLiveHolders;
+
+    /** Whether the run is at a commit to which it has gone back, in order to compute. It does not wait for that one too. */
+    private boolean hasGoneBack;
+
     private List<Integer> awaitedDisks = List.of();
 
     /** What has become of the holders of a checkpoint that can't be had. */
@@ -63,20 +67,23 @@ final class Shelf {
 
     /** Says whether to leave the committed checkpoints, of which one is overdue from holders that are live. */
     boolean givesUpOnLiveHolders(long nowNs) {
-        return nowNs - turnedNs >= turnNs;
+        return hasGoneBack || nowNs - turnedNs >= turnNs;
     }
 
-    /** Chooses where the run goes, since it can't have one of its committed checkpoints. */
+    /** Chooses where the run goes, since it can't have one of its committed checkpoints. That is always further back, so it ends at one that can be had. */
     RunCommand.Shelving goBack(EpochContext now, Holders holders, long nowNs) {
         doubtsLiveHolders = holders == Holders.SILENT;
         if (doubtsLiveHolders) {
             turnNs = Math.max(LEAST_TURN_NS, 2 * turnNs);
         }
         turn(nowNs);
+        hasGoneBack = true;
         long fallbackMs = now.execution().nextFallback().map(Fallback::ranMs).orElse(0L);
         return new RunCommand.Shelving(
                 holders != Holders.GONE,
-                furthestBeyond(now, fallbackMs).map(Fallback::committed).orElse(0),
+                furthestBetween(now, fallbackMs, now.execution().ranMs())
+                        .map(Fallback::committed)
+                        .orElse(0),
                 false);
     }
 
@@ -104,9 +111,10 @@ final class Shelf {
         if (homecoming.areMoreComing(nowNs) || (doubtsLiveHolders && nowNs - turnedNs < turnNs)) {
             return Optional.empty();
         }
-        Optional<Fallback> ahead = furthestBeyond(now, doneMs);
+        Optional<Fallback> ahead = furthestBetween(now, doneMs, Long.MAX_VALUE);
         if (ahead.isPresent()) {
             turn(nowNs);
+            hasGoneBack = false;
         }
         return ahead.map(commit -> new RunCommand.Shelving(true, commit.committed(), false));
     }
@@ -117,9 +125,10 @@ final class Shelf {
         savedThen = -1;
     }
 
-    private Optional<Fallback> furthestBeyond(EpochContext now, long ranMs) {
+    private Optional<Fallback> furthestBetween(EpochContext now, long leastMs, long mostMs) {
         return now.execution().shelved().stream()
-                .filter(commit -> commit.ranMs() > ranMs
+                .filter(commit -> commit.ranMs() > leastMs
+                        && commit.ranMs() < mostMs
                         && homecoming
                                 .holdersAwaited(now, commit.checkpoints().stream())
                                 .isEmpty())
