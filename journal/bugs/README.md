@@ -46,6 +46,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [checkpoint-lost-under-churn](checkpoint-lost-under-churn.md): A checkpoint that loses all of its holders costs only time.
 - [checkpoint-of-idle-holders-of-a-shared-value-is-unreadable](checkpoint-of-idle-holders-of-a-shared-value-is-unreadable.md): A checkpoint of many idle objects that kept a shared value could not be read.
+- [checkpoint-of-one-large-task-fails-a-run](checkpoint-of-one-large-task-fails-a-run.md): The checkpoint of one brief, large task failed its run.
 - [checkpoint-over-2-gib](checkpoint-over-2-gib.md): A shard with over 2 GiB of new state failed its run.
 - [child-waits-only-on-cluster](child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.

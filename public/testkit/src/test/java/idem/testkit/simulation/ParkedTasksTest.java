@@ -75,13 +75,20 @@ class ParkedTasksTest {
     void largeOnesThatHaveDoneLittleStayOutOfCheckpoints() {
         Script script = allHalfDone(LargeTables.class);
 
-        assertThat(script.state().execution().shards().stream()
-                        .flatMap(shard -> shard.checkpoint().stream())
-                        .mapToLong(layer -> layer.blob().size())
-                        .sum())
-                .isLessThan(TASKS * TABLE_BYTES);
+        assertThat(checkpointBytes(script)).isLessThan(TASKS * TABLE_BYTES);
         script.restart(script.machineOf("adder"));
         GatheringTest.assertFinishes(script);
+    }
+
+    /** It takes 20 MiB, and a sixteenth of the heap is 16. */
+    @Test
+    void soDoesTheOldestIfItIsVeryLarge() {
+        Script script = script(OneHugeTable.class, 1);
+        script.runUntil(() -> script.cluster.timeline.nowNs() > Timeline.SECOND);
+        awaitTwoCommits(script);
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).isGreaterThan(20 * TABLE_BYTES);
+
+        assertThat(checkpointBytes(script)).isLessThan(TABLE_BYTES);
     }
 
     /** Each takes 3 MiB, and a sixteenth of the heap is 16 MiB. The clock takes long steps. */
@@ -145,6 +152,13 @@ class ParkedTasksTest {
         GatheringTest.fill(script, 0);
 
         GatheringTest.assertFinishes(script);
+    }
+
+    private static long checkpointBytes(Script script) {
+        return script.state().execution().shards().stream()
+                .flatMap(shard -> shard.checkpoint().stream())
+                .mapToLong(layer -> layer.blob().size())
+                .sum();
     }
 
     private static long peakBytesUntilSaved(Script script) {
@@ -217,6 +231,26 @@ class ParkedTasksTest {
                 noise[i] = Scramble.mix((long) steps * noise.length + i);
             }
             return Counter.withTable(steps) + noise[64];
+        }
+    }
+
+    public static final class OneHugeTable implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("total");
+            wiring.create("adder", Runnable.class, () -> {
+                        long total = Idem.task(OneHugeTable::count, 1_000_000).get();
+                        results.publish("total", Long.toString(total));
+                    })
+                    .run();
+        }
+
+        private static long count(int steps) {
+            long[] noise = new long[20 * TABLE_BYTES / Long.BYTES];
+            for (int i = 0; i < noise.length; i += 512) {
+                noise[i] = Scramble.mix(i + 1L);
+            }
+            return Counter.withTable(steps) + noise[512];
         }
     }
 

@@ -184,22 +184,25 @@ public final class TaskImage {
         }
     }
 
-    /** Names the half-done tasks whose progress an image leaves out. The oldest keeps its own, so that one ends however often faults strike. */
+    /** Names the half-done tasks whose progress an image leaves out. The oldest keeps more, so that one ends though faults are frequent. */
     private static Set<FutureName> toBeginAgain(List<OwnTask> active, long mostBytes, StaticObjects statics) {
-        List<OwnTask> parked = active.stream()
+        List<OwnTask> halfDone = active.stream()
                 .filter(task -> task.execution != null)
                 .sorted(OLDEST_FIRST)
-                .skip(1)
-                .filter(task -> task.argument != null)
                 .toList();
         Set<FutureName> names = new HashSet<>();
         long leftBytes = mostBytes;
-        for (OwnTask task : parked) {
+        for (int place = 0; place < halfDone.size(); place++) {
+            OwnTask task = halfDone.get(place);
             Execution execution = requireNonNull(task.execution);
+            boolean isOldest = place == 0;
             boolean isYoung = !execution.isRestored && task.spentNs <= YOUNG_NS;
-            long allowedBytes = isYoung ? Math.min(leftBytes, LARGE_FRAMES_BYTES) : leftBytes;
+            if (task.argument == null || (isOldest && !isYoung)) {
+                continue;
+            }
+            long allowedBytes = isYoung && !isOldest ? Math.min(leftBytes, LARGE_FRAMES_BYTES) : leftBytes;
             OptionalLong bytes = GraphSize.of(allowedBytes, rootsOf(execution), statics, NO_EXTERNALS);
-            leftBytes -= bytes.orElse(0);
+            leftBytes -= isOldest ? 0 : bytes.orElse(0);
             if (bytes.isEmpty()) {
                 names.add(task.name());
             }
