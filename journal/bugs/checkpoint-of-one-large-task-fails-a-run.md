@@ -7,7 +7,7 @@
 **Cause.** A checkpoint always held the progress of its shard's oldest half-done task, so that one would end however often faults struck. Here the image doubled a task that took over a third of the heap, to save under a second of work.
 Running the tasks in turn could not help, since the one that runs is the oldest.
 
-**Fix.** The oldest is left out too if it has run for under 10 s and holds over a sixteenth of the heap. The same program then finished on those two nodes.
+**Fix.** The oldest is left out too if it has run for under 10 s and holds over a sixteenth of the heap. The same program then finished on those two nodes, and so did all eleven runs of the audit with seed 6.
 
 **Test.** `ParkedTasksTest.soDoesTheOldestIfItIsVeryLarge`.
 
