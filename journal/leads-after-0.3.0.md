@@ -27,6 +27,7 @@ The others of this kind have been fixed, and have their pages. These are neither
 | where | lead |
 | --- | --- |
 | Moves | A round can still begin between the last result and the last host's word that it is idle. A large run with hubs makes no round during a replay, which after a power cut left shards for 18 s on machines that had become slow. |
+| Shelved commits | By reading, one may be given up too soon, which costs only time: where saving trails computing, as in a confirmed run, or where the holders return after a long stretch with no commit. With full disks, nothing may commit until the run has passed it. `status` may go on naming a holder that has been removed. |
 | Placement | The catalogue, which is the root of the index's tree, ran on the third slowest machine. |
 | Slow nodes | A run without faults had 11 verdicts, all on machines that their hypervisors were stalling, and each costs a replay. |
 

@@ -46,6 +46,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [checkpoint-lost-under-churn](checkpoint-lost-under-churn.md): A checkpoint that loses all of its holders costs only time.
 - [checkpoint-of-idle-holders-of-a-shared-value-is-unreadable](checkpoint-of-idle-holders-of-a-shared-value-is-unreadable.md): A checkpoint of many idle objects that kept a shared value could not be read.
+- [checkpoint-of-one-large-task-fails-a-run](checkpoint-of-one-large-task-fails-a-run.md): The checkpoint of one brief, large task failed its run.
 - [checkpoint-over-2-gib](checkpoint-over-2-gib.md): A shard with over 2 GiB of new state failed its run.
 - [child-waits-only-on-cluster](child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
@@ -492,6 +493,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [new-group-replays-from-the-start](new-group-replays-from-the-start.md): A new control group starts its runs from their beginnings.
 - [twin-starts-afresh-for-a-shared-chunk](twin-starts-afresh-for-a-shared-chunk.md): A twin started afresh for a chunk that two of its results shared.
 - [gate-stays-shut-behind-a-slow-twin](gate-stays-shut-behind-a-slow-twin.md): After a loss, a confirmed run's recovered objects saved nothing while its twin was behind.
+- [run-takes-turns-between-two-commits](run-takes-turns-between-two-commits.md): A run took turns between a commit and its fallback, and never computed.
 - [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [replicas-restart-in-an-election](replicas-restart-in-an-election.md): Replicas started again in the middle of an election.
