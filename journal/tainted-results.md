@@ -43,7 +43,7 @@ before the replay is lost in turn, and before an election. In each case an unrel
 Tests that had used an unrelated publisher to see whether the gate was shut now restart that publisher too, or have it depend on a second replay.
 
 ## Cost
-Four bytes in each batch's header and in each batch of values, and a comparison for each. No effect on speed was measured.
+Four bytes in each batch's header and in each batch of values, and a comparison for each. `bench/run flood --nodes 4 --seed 1` took 23.6, 25.1 and 23.2 s at `b8dbf1530`, which has other fixes too, in turn with 37.4, 24.7 and 22.9 s at `20248b487`, on a quiet machine of 32 cores. So no cost shows.
 
 ## Not built
 - **Asking only witnesses.** The open test's long call is a witness, and in the other test the lost shard itself never agrees. So [that design](a-local-gate.md#who-is-asked) would have fixed neither.

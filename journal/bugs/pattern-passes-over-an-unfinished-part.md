@@ -15,6 +15,8 @@ A folder named as a draft is refused too. And `*_EUR/*.csv` now finds `book=A_EU
 
 **What can't be inverted.** A word that is added before the ending, as in `claims_north.csv` beside `claims.csv`, usually names another part. So those stay a list, which gains `-Copy1`, `_backup`, `_bak` and `tmp`.
 
+A second tester's `a (2) - Copy.csv` beside `a.csv`, and `a.csv.002.save` beside `a.csv.002`, are refused too. `a_old.csv` beside `a.csv` is still read, since it may as well hold older rows.
+
 **Test.** The new cases of both tables in `TableFilesTest`.
 
 **Cost.** A file such as `part-2.bin` beside `part-1.csv` now stops `part-*.csv`.

@@ -65,7 +65,7 @@ final class TableFiles {
 
     /** What file managers, browsers, shared drives and converters change in the name of a copy. */
     private static final Pattern COPY = Pattern.compile("(?<=^|/)(?:copy of |tmp_(?![^/]*=))|(?=[ _(.-])"
-            + "(?:-copy\\d*|[-_.](?:backup|bak|tmp)| - (?:copy|kopie|copie|copia)|[ _]copy(?: \\d+)?| ?\\((?:[^()/]* )?copy(?: [-\\d ]+)?\\)|\\.sync-conflict-[-\\w]+)++(?=[./]|$)"
+            + "(?:-copy\\d*|[-_.](?:backup|bak|tmp)|\\.save| - (?:copy|kopie|copie|copia)|[ _]copy(?: \\d+)?| ?\\((?:[^()/]* )?copy(?: [-\\d ]+)?\\)|\\.sync-conflict-[-\\w]+)++(?=[./]|$)"
             + IN_NO_VALUE + "|(?:\\.(?:csv|tsv|txt|parquet|parq|pq|snappy|gz))++$");
 
     /** Browsers, macOS and wget number the copies of what they have. Parts that all have such a number are a series. */
@@ -247,14 +247,20 @@ final class TableFiles {
             }
         }
         for (String part : parts) {
-            for (Matcher number = COPYS_NUMBER.matcher(part); number.find(); ) {
-                String unnumbered = number.replaceAll("");
-                String original = seen.get(identity(unnumbered));
-                if (original != null) {
-                    throw copies(part, original);
-                }
-                number.reset(unnumbered);
+            refuseIfNumberedCopy(part, part, seen);
+            // The number may come before another sign of a copy.
+            refuseIfNumberedCopy(part, identity(part), seen);
+        }
+    }
+
+    private static void refuseIfNumberedCopy(String part, String name, Map<String, String> partsByIdentity) {
+        for (Matcher number = COPYS_NUMBER.matcher(name); number.find(); ) {
+            String unnumbered = number.replaceAll("");
+            String original = partsByIdentity.get(identity(unnumbered));
+            if (original != null) {
+                throw copies(part, original);
             }
+            number.reset(unnumbered);
         }
     }
 

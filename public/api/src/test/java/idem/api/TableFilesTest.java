@@ -123,6 +123,8 @@ class TableFilesTest {
             t/*.csv           ! t/a.csv          ! t/A.CSV.gz                         ! copies of one part
             t*                ! t.csv            ! t.snappy.parquet                   ! copies of one part
             t/*.csv           ! t/0.csv          ! t/0 - Copy (2).csv                 ! copies of one part
+            t/*.csv           ! t/0.csv          ! t/0 (2) - Copy.csv                 ! copies of one part
+            t                 ! t/a.csv.002      ! t/a.csv.002.save                   ! copies of one part
             t/*.csv           ! t/0.csv          ! t/0 (1).csv                        ! copies of one part
             t/*.csv           ! t/0 (2).csv      ! t/0 (2) (1).csv                    ! copies of one part
             t/*.csv           ! t/0.csv          ! t/0 (1) (1).csv                    ! copies of one part
