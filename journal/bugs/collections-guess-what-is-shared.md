@@ -16,7 +16,7 @@ A second tester then tried that.
 
 | how it showed | now |
 | --- | --- |
-| A table was still copied for each row if a `flatMap` had made it, if it was in the row's own short list, or if the reducer took it only in every other call. | A large part that has been copied twice, unchanged, is watched from then on. Short lists and arrays are copied around such a part, but maps are not. |
+| A table was still copied for each row if a `flatMap` had made it, if it was in the row's own short list, or if the reducer took it only in every other call. | A large part whose unchanged copies have taken 64 KiB is watched from then on, up to 16 MiB in a task. A first version kept every list that two rows shared, with which a third tester filled a heap. Short lists and arrays are copied around such a part, but maps are not. |
 | Gathering three million arrays in two tasks took quadratic time. | The pairs are gone through only when they have doubled. |
 | After a `reduceByKey`, a change to a map was not seen through its view. | Unmodifiable views have pairs too. |
 | Nor was it if the reducer made the change: 4 for 400. | **Open,** as [`sent-values-differ-from-java`](sent-values-differ-from-java.md). `59886ad1c` watched such copies in the task. But a mark does not say whether a part is shared within its row, which no reducer may change, or with other rows, which it may. So it missed every change that was made in merging two tasks' totals. |

@@ -28,12 +28,16 @@ final class Watch {
     /** Captures that are no larger are also looked at in the course of a task. */
     private static final long SMALL_BYTES = 4 << 10;
 
+    /** Whatever is watched stays in the heap until the task ends, so no more of what a task has made is added beyond this. */
+    private static final long MOST_COMMON_BYTES = 16 << 20;
+
     private final List<Function> functions;
     private final List<Watched> watched = new ArrayList<>();
     private final List<Watched> sent = new ArrayList<>();
     private final List<Object> parts = new ArrayList<>();
 
     private boolean hasOtherPieces;
+    private long commonBytes;
 
     private Watch(List<Function> functions) {
         this.functions = functions;
@@ -129,7 +133,10 @@ final class Watch {
         if (!changed.isEmpty()) {
             throw new IllegalStateException(complaintAbout(new Watched(changed.getFirst(), 0, Holder.ELEMENTS)));
         }
-        addShared(common);
+        for (int at = 0; at < common.size() && commonBytes < MOST_COMMON_BYTES; at++) {
+            commonBytes += Columns.weight(common.get(at));
+            addShared(List.of(common.get(at)));
+        }
     }
 
     Object findShared(List<Object> columns) {

@@ -35,6 +35,9 @@ public final class Copies {
 
     private static final int SHORT_ROW_BYTES = 256;
 
+    /** A part whose copies have taken less is not worth keeping for the rest of a task. */
+    private static final long LEAST_COMMON_BYTES = 64 << 10;
+
     private Copies() {}
 
     /** {@return a value's large parts that lie in what is {@code watched}, but for those in a map, a set or a long list} That list may only grow. */
@@ -147,7 +150,7 @@ public final class Copies {
      *
      * @param shared the originals that were copied twice or lie in what is {@code watched}. It is brought up to date.
      * @param changed originals of which a copy has been changed. Only the shared ones are left.
-     * @return the large originals that several elements have held, that nothing has changed, and that are not yet watched
+     * @return the large originals that have often been copied, that nothing has changed, and that are not yet watched
      */
     @SuppressWarnings("ReferenceEquality")
     public static List<Object> settle(
@@ -190,21 +193,24 @@ public final class Copies {
     private static List<Object> commonAndLarge(
             List<Object> pairs, IdentityHashMap<Object, Boolean> isShared, List<?> watched) {
         List<Object> common = new ArrayList<>();
-        Set<Object> seen = Parts.newSet();
-        Set<Object> changed = Parts.newSet();
+        var counts = new IdentityHashMap<Object, Integer>();
         for (int at = 0; at < pairs.size(); at += 2) {
             Object original = pairs.get(at);
             if (isShared.getOrDefault(Parts.rootOf(original), false)
                     && Parts.isLarge(original)
-                    && !indexOf(watched).has(original)) {
-                if (differ(original, pairs.get(at + 1))) {
-                    changed.add(original);
-                } else if (seen.add(original)) {
-                    common.add(original);
-                }
+                    && !indexOf(watched).has(original)
+                    && counts.merge(original, 1, Integer::sum) == 1) {
+                common.add(original);
             }
         }
-        common.removeIf(changed::contains);
+        common.removeIf(part -> counts.getOrDefault(part, 0) * Columns.weight(part) < LEAST_COMMON_BYTES);
+        Set<Object> unchanged = Parts.setOf(common);
+        for (int at = 0; at < pairs.size() && !unchanged.isEmpty(); at += 2) {
+            if (unchanged.contains(pairs.get(at)) && differ(pairs.get(at), pairs.get(at + 1))) {
+                unchanged.remove(pairs.get(at));
+            }
+        }
+        common.removeIf(part -> !unchanged.contains(part));
         return common;
     }
 

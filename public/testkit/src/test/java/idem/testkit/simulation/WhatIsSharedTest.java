@@ -437,4 +437,35 @@ class WhatIsSharedTest {
         assertThat(Long.valueOf(Rehearsal.of(KeepsTheLatestRow.class).text("value")))
                 .isLessThan(100);
     }
+
+    /** Each list is shared by two rows. One that the task had kept and watched could not be changed afterwards. */
+    public static final class ReducesListsThatTwoRowsShare implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            publishSum(
+                    data,
+                    data.range(0, 1)
+                            .flatMap(_ -> {
+                                List<Long> first = new ArrayList<>(Collections.nCopies(100, 1L));
+                                List<Shown> rows = new ArrayList<>();
+                                for (int at = 0; at < 5_000; at++) {
+                                    List<Long> list = at == 1 ? first : new ArrayList<>(first);
+                                    rows.add(new Shown(0, list));
+                                    rows.add(new Shown(0, list));
+                                }
+                                rows.add(new Shown(1, first));
+                                return rows;
+                            })
+                            .filter(row -> row.id == 0 || ((List<?>) row.numbers).removeFirst() == null)
+                            .reduceByKey(Shown::id, row -> (List<?>) row.numbers, (a, _) -> a)
+                            .map(total -> (long) total.value().size()));
+        }
+    }
+
+    @Test
+    void butAListThatOnlyTwoRowsShareIsNotKeptToTheEnd() {
+        assertThat(Rehearsal.of(ReducesListsThatTwoRowsShare.class).text("value"))
+                .isEqualTo("100");
+    }
 }
