@@ -315,6 +315,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [no-build-verifies-results-saved-before-an-upgrade](no-build-verifies-results-saved-before-an-upgrade.md): No build verified the results that a run had saved before an upgrade.
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
+- [new-node-misses-the-later-voters](new-node-misses-the-later-voters.md): A new node of a large cluster took minutes to find the voters that had replaced the founders.
 - [node-with-a-slow-link-keeps-its-shards](node-with-a-slow-link-keeps-its-shards.md): A node with a slow link keeps its shards.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
 - [nothing-bounds-the-ledger](nothing-bounds-the-ledger.md): Nothing bounded the ledger.

@@ -50,6 +50,7 @@ public final class LeaderSearch {
     private volatile List<Address> contacts = List.of();
     private volatile List<Address> remembered = List.of();
     private volatile List<Address> fellows = List.of();
+    private final AtomicInteger silentContacts = new AtomicInteger();
     private volatile @Nullable Contact contact;
 
     public LeaderSearch(ClusterConfig config, Calls calls, Directory directory, Loop loop) {
@@ -136,11 +137,16 @@ public final class LeaderSearch {
         contact = asked;
         var found = new CompletableFuture<Optional<Leader>>();
         int search = turn.getAndIncrement() - SEARCHES_OF_VOTERS_ALONE;
-        CompletableFuture<?> elsewhere = calls.findLeader(search < 0 ? List.of() : others(search), question, TIMEOUT)
+        List<Address> more = Stream.concat(
+                        search < 0 ? Stream.empty() : others(search).stream(), successorOfVoters().stream())
+                .distinct()
+                .toList();
+        CompletableFuture<?> elsewhere = calls.findLeader(more, question, TIMEOUT)
                 .thenAccept(leader -> leader.ifPresent(_ -> found.complete(leader)));
         CompletableFuture<?> there = calls.send(asked.node, question, CONTACT_TIMEOUT)
                 .whenComplete((reply, _) -> {
                     boolean isThere = reply instanceof Reply.Redirect;
+                    silentContacts.updateAndGet(count -> isThere ? 0 : count + 1);
                     contact = new Contact(asked.node, isThere, isThere ? asked.searches + 1 : SEARCHES_PER_CONTACT);
                     if (reply instanceof Reply.Redirect(Leader leader) && leader != null) {
                         found.complete(Optional.of(leader));
@@ -148,6 +154,17 @@ public final class LeaderSearch {
                 });
         var _ = CompletableFuture.allOf(there, elsewhere).whenComplete((_, _) -> found.complete(Optional.empty()));
         return found;
+    }
+
+    /** Once every voter has been silent, they may all have been replaced. The first remembered nodes are the voters of some later time. */
+    private Optional<Address> successorOfVoters() {
+        List<Address> now = voters;
+        List<Address> later = remembered.stream()
+                .limit(VoterId.MOST)
+                .filter(node -> !now.contains(node))
+                .toList();
+        int beyond = silentContacts.get() - now.size();
+        return beyond < 0 || later.isEmpty() ? Optional.empty() : Optional.of(later.get(beyond % later.size()));
     }
 
     private Contact nextContact() {
