@@ -1,6 +1,6 @@
 # Leads that the fixes after 0.3.0 left
 
-Seven testers tried the release and the first fixes on real processes, all on one overloaded machine, so they confirmed no limit of time. Each of their finds has a page in [bugs](bugs/README.md). These are what they saw once or only read. None has a script or a test yet.
+Testers tried the release and the fixes on real processes, all on one overloaded machine, so they confirmed no limit of time. Each of their finds has a page in [bugs](bugs/README.md). These are what they saw once or only read. None has a script or a test yet.
 
 ## Answers and saved data
 
@@ -18,6 +18,8 @@ The others of this kind have been fixed, and have their pages. These are neither
 
 | where | lead |
 | --- | --- |
+| Collections | A reducer that adds lists of 360 boxed numbers took two to three times the release's CPU, with nothing shared, in noisy single runs. A large table inside a row's own map is still copied for each row. |
+| Snapshots | No tester has had a follower install a streamed one. `wire/Columns` takes the source's array before it asks for bytes, which would be stale in a stream, but no shape of the ledger uses it. |
 | `recover` | `Survivors.find` keeps every node's whole listing, so its heap grows with nodes times results. 24 nodes and 50,000 results fitted 768 MiB. |
 | The leader | With an archive and 1,200 kept runs, a small run cost it 0.44 s of CPU against 0.20 s without, in one noisy try. The witness asks for all runs (`needsAllRuns`). |
 | Clients | `ClientMemory` stops at the first old file that it can't delete, so they may pile up in a shared, sticky cluster folder. |
@@ -36,8 +38,6 @@ The others of this kind have been fixed, and have their pages. These are neither
 | test | what it no longer checks |
 | --- | --- |
 | `ThreeVotersTest`, and the audit in `continuing.py` | That a voter goes on after a long stop beside a dead one. That is now [an open bug](bugs/a-majority-waits-for-one-dead-voter.md), the price of never having two groups. |
-| `ChainTest` | That `MemoryPolicy` tells the rebalancer of a full node. |
-| `SmallRunsTest` | The serial of a run that the outline leaves out. |
 | `ThrowingDutiesTest` | That a cluster settles while its repair throws for ever. It is new, and nobody else has checked this change. |
 
 The sweep of disk faults now pads its log with distinct cancels, since equal requests share an entry.

@@ -25,6 +25,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [archiving-packed-results-fetches-a-pack-for-each](archiving-packed-results-fetches-a-pack-for-each.md): Archiving small results fetched a whole pack for each.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
+- [begun-runs-fill-the-ledger](begun-runs-fill-the-ledger.md): Runs that have begun fill the ledger together, and none can end.
 - [bit-sets-ignore-the-memory-setting](bit-sets-ignore-the-memory-setting.md): Rows with bit sets ignored `withMemory`.
 - [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.

@@ -74,7 +74,8 @@ public final class LedgerLimit {
     /** Says why no result can be saved, if so. May be called from any thread. */
     public Optional<String> objectionToSaving() {
         return exceeds(SAVES_UP_TO)
-                ? Optional.of("it saves no results, since the cluster's runs take half of the leader's heap; " + ADVICE)
+                ? Optional.of("it saves no results, since the cluster's runs take half of the leader's heap; " + ADVICE
+                        + "; if none is over, cancel one first")
                 : Optional.empty();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.ledger.LedgerLimit;
 import idem.cluster.protocol.QueueReason;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,6 +76,32 @@ class FullLedgerTest {
         }
     }
 
+    /** Only a run that is over can be deleted, so the last of the room should go to one run, which may then end. */
+    @Test
+    @OpenBug(name = "begun-runs-fill-the-ledger", symptom = "the runs that went on saving")
+    void runsThatHaveBegunDoNotShareTheLastOfTheRoom() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Long> runs = List.of(RunsTest.submit(cluster, Endless.class), RunsTest.submit(cluster, Endless.class));
+            InProcessCluster.await(() ->
+                    runs.stream().allMatch(run -> statusOf(cluster, run).results() > 0));
+
+            List<Integer> before = resultsOf(cluster, runs);
+
+            // The heap grows with the runs, which so take just over two fifths of it.
+            while (resultsOf(cluster, runs).stream().mapToInt(count -> count).sum()
+                    < before.getFirst() + before.getLast() + 100) {
+                setHeap(cluster, (long)
+                        (FieldSupport.EXTRACTION.fieldValue("bytes", Long.class, limitOf(cluster)) / 0.41));
+                Thread.sleep(50);
+            }
+
+            List<Integer> after = resultsOf(cluster, runs);
+            assertThat(IntStream.of(0, 1).filter(run -> after.get(run) > before.get(run) + 5))
+                    .as("the runs that went on saving")
+                    .hasSize(1);
+        }
+    }
+
     private static boolean hasNeverBegun(RunStatus run) {
         return run.scheduling().suspensions() == 0
                 && List.of(QueueReason.Kind.CORES, QueueReason.Kind.BEHIND)
@@ -84,13 +112,22 @@ class FullLedgerTest {
         return cluster.client.outline("" + run).runs().getFirst();
     }
 
+    private static List<Integer> resultsOf(InProcessCluster cluster, List<Long> runs) {
+        return runs.stream().map(run -> statusOf(cluster, run).results()).toList();
+    }
+
     private static void setHeap(InProcessCluster cluster, long bytes) throws ReflectiveOperationException {
-        RunQueue queue = FieldSupport.EXTRACTION.fieldValue(
-                "node.member.control.leadership.queue",
-                RunQueue.class,
-                cluster.node(cluster.addresses().getFirst()));
         Field heap = LedgerLimit.class.getDeclaredField("heapBytes");
         heap.setAccessible(true);
-        heap.setLong(queue.limit(), bytes);
+        heap.setLong(limitOf(cluster), bytes);
+    }
+
+    private static LedgerLimit limitOf(InProcessCluster cluster) {
+        return FieldSupport.EXTRACTION
+                .fieldValue(
+                        "node.member.control.leadership.queue",
+                        RunQueue.class,
+                        cluster.node(cluster.addresses().getFirst()))
+                .limit();
     }
 }
