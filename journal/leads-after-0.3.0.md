@@ -38,7 +38,6 @@ The others of this kind have been fixed, and have their pages. These are neither
 | test | what it no longer checks |
 | --- | --- |
 | `ThreeVotersTest`, and the audit in `continuing.py` | That a voter goes on after a long stop beside a dead one. That is now [an open bug](bugs/a-majority-waits-for-one-dead-voter.md), the price of never having two groups. |
-| `ThrowingDutiesTest` | That a cluster settles while its repair throws for ever. It is new, and nobody else has checked this change. |
 
 The sweep of disk faults now pads its log with distinct cancels, since equal requests share an entry.
 

@@ -20,7 +20,7 @@ A second tester then tried that.
 | Gathering three million arrays in two tasks took quadratic time. | The pairs are gone through only when they have doubled. |
 | After a `reduceByKey`, a change to a map was not seen through its view. | Unmodifiable views have pairs too. |
 | Nor was it if the reducer made the change: 4 for 400. | **Open,** as [`sent-values-differ-from-java`](sent-values-differ-from-java.md). `59886ad1c` watched such copies in the task. But a mark does not say whether a part is shared within its row, which no reducer may change, or with other rows, which it may. So it missed every change that was made in merging two tasks' totals. |
-| An element's own array can't be changed if its list leads to both sides of a join. | That stays, and the manual and the message say so. Only an analysis of the functions could tell whether the array reaches the join. |
+| An element's own array can't be changed if its list leads to both sides of a join. | **Open,** as `sound-change-is-taken-for-shared`, which also covers the costs below. The message names this cause. Only an analysis of the functions could tell whether the array reaches the join. |
 
 **What we did not take.** A task could run without copies, and be done again with them if the watch then found a change. But its arguments are spoilt by then, and a second task would have to show in the history.
 

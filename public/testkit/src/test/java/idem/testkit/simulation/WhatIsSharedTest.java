@@ -278,6 +278,26 @@ class WhatIsSharedTest {
         }
     }
 
+    /** Only numbers reach the join. */
+    public static final class ChangesItsOwnArrayBeforeItsListMeetsItself implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            Dataset<long[]> rows = data.from(List.of(new long[] {1, 0}, new long[] {2, 0}));
+            Dataset<Long> changed = rows.map(row -> row[0] + ++row[1] - 1);
+            publishSum(data, changed.join(rows.map(row -> row[0]), id -> id, id -> id, (_, right) -> right));
+        }
+    }
+
+    @Test
+    @OpenBug(name = "sound-change-is-taken-for-shared", symptom = "the results of a sound run")
+    void anArrayThatReachesNoJoinMayBeChanged() {
+        Rehearsal run = Rehearsal.of(ChangesItsOwnArrayBeforeItsListMeetsItself.class);
+
+        assertThat(run.results()).as("the results of a sound run").isNotEmpty();
+        assertThat(run.text("value")).isEqualTo("3");
+    }
+
     /** Each array is the total of two keys, which are far apart in one task's output. */
     private static void changeArraysThatComeAgain(Wiring wiring, int count) {
         Pipeline data = Pipeline.of(wiring).withWorkers(2);
