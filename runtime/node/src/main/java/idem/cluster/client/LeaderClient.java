@@ -458,11 +458,6 @@ final class LeaderClient {
                 return "no leader answered in " + patience.toSeconds() + " s: " + why;
             }
         }
-        if (probes.values().stream()
-                .anyMatch(probe -> Reply.NotYet.LED.equals(
-                        probe.exceptionally(_ -> SILENCE).join()))) {
-            return stillNot(Reply.NotYet.LED);
-        }
         List<Address> up = probes.keySet().stream()
                 .filter(node -> !Objects.requireNonNull(probes.get(node)).isCompletedExceptionally())
                 .toList();
@@ -470,10 +465,14 @@ final class LeaderClient {
                 .map(probe -> probe.exceptionally(_ -> SILENCE).join())
                 .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
                 .toList();
-        String awaited = reasons.stream()
-                .filter(why -> up.stream().noneMatch(node -> takesForDown(why, node)))
-                .findFirst()
-                .orElse("");
+        // A voter may not have missed its leader yet, so the nodes that are down are named even then.
+        String led = "; " + Reply.NotYet.LED.why();
+        String awaited = reasons.contains(led)
+                ? led + "; try again later"
+                : reasons.stream()
+                        .filter(why -> up.stream().noneMatch(node -> takesForDown(why, node)))
+                        .findFirst()
+                        .orElse("");
         String nodes = probes.entrySet().stream()
                 .map(probe -> probe.getValue()
                         .handle((_, failure) -> failure == null
